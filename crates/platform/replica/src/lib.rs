@@ -62,6 +62,7 @@ mod record;
 mod recover;
 mod rejoin;
 mod replica;
+mod roster;
 mod scrub;
 #[cfg(test)]
 mod testing;

@@ -26,7 +26,7 @@ use crate::{
         duty::Condition,
         election,
         health::{Health, Observation, SelfCheck, Stall, misses_a_replica},
-        latency::{LatencyCheck, LatencyMeter},
+        latency::{Latency, LatencyCheck, LatencyMeter},
         starvation::{self, Starvation},
         succession::{self, Handover, Succession},
     },
@@ -47,6 +47,21 @@ const POLL_HEARTBEATS: u32 = 3;
 /// Ticks lengthen with the queue of a narrow link, so probes leave most of it to the log.
 const PROBE_TICKS: u32 = 3;
 
+/// What this replica has measured of itself. Its [`Report`] has most of it.
+#[derive(Clone, Copy, Default)]
+pub struct Findings {
+    /// When it last heard from a leader or, as one, from a majority.
+    pub contact: Option<Instant>,
+    pub is_stranded: bool,
+    pub is_prompt: bool,
+    pub latency: Latency,
+    pub has_wider_link: bool,
+    pub lost_cpu_percent: Option<u8>,
+    pub tolerable_lag_bytes: Option<u64>,
+    /// When the log's reader thread was given the probe that it has yet to answer.
+    reader_probed_at: Option<Instant>,
+}
+
 /// Keeps a fresh report from one peer. It also keeps a link to it warm, for an election.
 pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
     loop {
@@ -64,7 +79,7 @@ pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
 pub async fn probe_peer(node: Arc<Node>, peer: ReplicaId) {
     loop {
         if node.peers.call(peer, &Call::Probe).await.is_ok() {
-            node.probed.lock().insert(peer, Instant::now());
+            node.roster.note_probe(peer);
         }
         node.pulse.sleep(node.peers.timeouts().ticks(PROBE_TICKS)).await;
     }
@@ -74,9 +89,9 @@ pub async fn probe_peer(node: Arc<Node>, peer: ReplicaId) {
 /// all that it applies, and would otherwise find it hung only after it had been elected.
 pub async fn probe_reader(node: Arc<Node>) {
     loop {
-        *node.reader_probed_at.lock() = Some(Instant::now());
+        node.findings.lock().reader_probed_at = Some(Instant::now());
         let _ = node.disk.reader.run(async { Ok(()) }).await;
-        *node.reader_probed_at.lock() = None;
+        node.findings.lock().reader_probed_at = None;
         node.pulse.heartbeats(POLL_HEARTBEATS).await;
     }
 }
@@ -182,7 +197,7 @@ impl Monitor {
         self.cpu_steal.measure(now, || system.stolen());
         let read_counter = || starvation::time_lost(system.stolen(), system.waited_for_a_core());
         self.starvation.measure(now, read_counter);
-        *node.lost_cpu_percent.lock() = self.starvation.worst_percent();
+        node.findings.lock().lost_cpu_percent = self.starvation.worst_percent();
     }
 
     fn look<O>(&mut self, node: &Arc<Node>, raft: &Raft, lanes: &Lanes<O>, status: &mut Status) {
@@ -213,11 +228,12 @@ impl Monitor {
 
         let is_own_majority = view.is_leader && node.config.is_alone();
         let (_, heard_at) = election::last_contact(raft);
-        let contact = (*node.contact.lock()).max(heard_at).max(is_own_majority.then_some(view.now));
-        *node.contact.lock() = contact;
+        let contact =
+            node.findings.lock().contact.max(heard_at).max(is_own_majority.then_some(view.now));
+        node.findings.lock().contact = contact;
         let has_contact = node.silence() < node.peers.timeouts().lease();
         let was_heard = metrics.last_quorum_acked.is_some();
-        node.is_stranded.store(view.is_leader && was_heard && !has_contact, Ordering::Relaxed);
+        node.findings.lock().is_stranded = view.is_leader && was_heard && !has_contact;
 
         let stragglers =
             policy::stragglers(node.members.others(), node.members.majority(), &view.reports);
@@ -236,7 +252,7 @@ impl Monitor {
         let entries = (node.log.last().map_or(0, |last| last.index), status.applied);
         let (tuning, work) = (&node.config.tuning, [lanes.proposed_and_ended(), entries]);
         let promptness = self.promptness.look(view.now, tuning, leader, work, &view.reports);
-        node.is_prompt.store(promptness.is_prompt, Ordering::Relaxed);
+        node.findings.lock().is_prompt = promptness.is_prompt;
         let is_fit = node.barrier.lock().is_open()
             && !is_stalled
             && !promptness.is_slow_alone
@@ -267,7 +283,7 @@ impl Monitor {
         let lacks_entries = next_index(node.log.last()) <= view.committed;
         let received = node.entry_bytes.load(Ordering::Relaxed);
         let receiving = self.receiving.look(view.now, lacks_entries, received);
-        *node.tolerable_lag_bytes.lock() =
+        node.findings.lock().tolerable_lag_bytes =
             applying.or(receiving).zip(node.log.sync_time()).map(laggards::tolerable_bytes);
     }
 
@@ -279,6 +295,7 @@ impl Monitor {
             self.apply_lag.forget_above(view.committed);
         }
         let has_vote = node.members.is_voter(node.config.id);
+        let reader_probed_at = node.findings.lock().reader_probed_at;
         let seen = Observation {
             is_voter: has_vote && node.barrier.lock().is_open(),
             is_connected: usize::from(has_vote) + view.reports.iter().filter(is_linked).count()
@@ -288,7 +305,7 @@ impl Monitor {
             syncing_from: node.log.syncing_from(),
             slow_syncs: node.log.slow_for(),
             sync_time: node.log.sync_time().unwrap_or(Duration::MAX),
-            read_stall: node.reader_probed_at.lock().map_or(Duration::ZERO, |at| at.elapsed()),
+            read_stall: reader_probed_at.map_or(Duration::ZERO, |at| at.elapsed()),
         };
         self.measure_speed(node, view, !seen.apply_lag.is_zero());
         let misses_one = misses_a_replica(node.config.id, &node.report(), &view.reports);
@@ -296,7 +313,7 @@ impl Monitor {
         let owner = node.owner_reports.lock();
         let timeouts = node.peers.timeouts();
         let mut health = self.self_check.look(view.now, timeouts, seen, owner.conditions(view.now));
-        *node.latency.lock() =
+        node.findings.lock().latency =
             self.own_latency.look(view.now, timeouts, node.log.leader(), commands, seen.apply_lag);
         let is_late = view.is_leader && node.is_group_late();
         health.conditions.push((Duty::SEND, self.latency.look(view.now, is_late)));
@@ -362,7 +379,8 @@ impl Monitor {
         }
         let timeouts = node.peers.timeouts();
         let Some(Handover { successor, duty }) =
-            self.succession.look(view.now, timeouts, health, &followers, |id| node.asked_at(id))
+            self.succession
+                .look(view.now, timeouts, health, &followers, |id| node.roster.asked_at(id))
         else {
             return;
         };
@@ -399,7 +417,7 @@ fn are_clients_better_off_elsewhere(view: &View, health: &Health) -> bool {
 
 fn expects_election(node: &Node) -> bool {
     let timeouts = node.peers.timeouts();
-    let reports = node.reports_within(timeouts.lease() - timeouts.ticks(1));
+    let reports = node.roster.reports_within(timeouts.lease() - timeouts.ticks(1));
     let voters = reports.iter().filter(|(id, ..)| node.members.is_voter(*id));
     let peers = voters.map(|(_, age, report)| {
         let silence = Duration::from_millis(report.silence_ms).saturating_add(*age);

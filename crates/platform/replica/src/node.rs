@@ -1,7 +1,6 @@
 //! The raft thread: puts a replica together, runs its tasks, and takes it apart again.
 
 use std::{
-    collections::BTreeMap,
     convert::Infallible,
     sync::{
         Arc, OnceLock,
@@ -36,25 +35,22 @@ use crate::{
         CommandCheck, Lanes, forward,
         merge::{self, Inlet},
     },
-    leadership::{
-        duty::OwnerReports,
-        election,
-        health::Health,
-        latency::{self, Latency},
-    },
+    leadership::{duty::OwnerReports, election, health::Health, latency},
     log::{DiskThreads, Log, generation::Extent},
     membership::{
         Directory, Logged,
         discovery::{self, for_each_peer},
     },
-    monitor,
+    monitor::{self, Findings},
     net::{Peers, Report, burst, server, share::Inbox, shortcut},
     pulse::Pulse,
     quarantine,
     raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
     recover::{CONTRADICTED, Recovered, recover},
-    rejoin, scrub,
+    rejoin,
+    roster::Roster,
+    scrub,
     threads::Threads,
     watermark::{Copier, Watermark},
 };
@@ -91,35 +87,18 @@ pub struct Node {
     pub agreed: watch::Sender<u64>,
     pub inlet: Inlet,
     pub inbox: Inbox,
-    /// When we last heard from a leader or, as one, from a majority.
-    pub contact: Mutex<Option<Instant>>,
-    pub is_stranded: AtomicBool,
-    /// See `promptness`.
-    pub is_prompt: AtomicBool,
-    pub latency: Mutex<Latency>,
+    pub findings: Mutex<Findings>,
     /// How many bytes of entries have arrived from leaders.
     pub entry_bytes: AtomicU64,
-    pub has_wider_link: AtomicBool,
-    pub lost_cpu_percent: Mutex<Option<u8>>,
-    pub tolerable_lag_bytes: Mutex<Option<u64>>,
     /// The last leader that has said it is handing over, and when it said so.
     pub resignation: Mutex<Option<(Ballot, Instant)>>,
     /// The highest loss mark that this replica has stored (see `quarantine`).
     pub loss_mark: AtomicU64,
     pub health: Mutex<Health>,
     pub owner_reports: Arc<Mutex<OwnerReports>>,
-    /// When each peer last answered a probe.
-    pub probed: Mutex<BTreeMap<ReplicaId, Instant>>,
-    /// When the log's reader thread was given the probe that it has yet to answer.
-    pub reader_probed_at: Mutex<Option<Instant>>,
-    /// When we last warned that each peer is of another version or group.
-    pub mismatch_warned_at: Mutex<BTreeMap<ReplicaId, Instant>>,
+    pub roster: Roster,
     is_stopping: AtomicBool,
     status: watch::Sender<Status>,
-    /// Each peer's last answer to a poll, and when it was asked.
-    reports: Mutex<BTreeMap<ReplicaId, (Instant, Report)>>,
-    /// The same, however long a peer has been silent.
-    last_reports: Mutex<BTreeMap<ReplicaId, Report>>,
 }
 
 impl Node {
@@ -129,7 +108,7 @@ impl Node {
         let standing = *self.standing.lock();
         let incarnations = self.log.witness().incarnations();
         let applied = self.progress.applied();
-        let health = self.health.lock();
+        let (health, findings) = (self.health.lock(), *self.findings.lock());
         let reached = self.members.others().filter(|id| self.reaches(*id));
         Report {
             boot: self.boot,
@@ -148,20 +127,20 @@ impl Node {
             refused_in: standing.refused_in(),
             committed: None,
             leading: self.log.leader() == Some(self.config.id),
-            stranded: self.is_stranded.load(Ordering::Relaxed),
+            stranded: findings.is_stranded,
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
             serving: self.status.borrow().serving,
-            is_prompt: self.is_prompt.load(Ordering::Relaxed),
-            latency: *self.latency.lock(),
+            is_prompt: findings.is_prompt,
+            latency: findings.latency,
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
             is_voter,
             able: health.able(),
             reaches: reached.fold(0, |bits, id| bits | 1 << id.slot()),
             loss_mark: self.loss_mark.load(Ordering::Relaxed),
             store_ms: self.store_time().map(|time| time.as_millis().try_into().unwrap_or(u32::MAX)),
-            has_wider_link: self.has_wider_link.load(Ordering::Relaxed),
-            lost_cpu_percent: *self.lost_cpu_percent.lock(),
-            tolerable_lag_bytes: *self.tolerable_lag_bytes.lock(),
+            has_wider_link: findings.has_wider_link,
+            lost_cpu_percent: findings.lost_cpu_percent,
+            tolerable_lag_bytes: findings.tolerable_lag_bytes,
         }
     }
 
@@ -186,8 +165,7 @@ impl Node {
 
     /// Drops what is known of a replica that is no longer a member.
     pub fn forget(&self, peer: ReplicaId) {
-        self.reports.lock().remove(&peer);
-        self.last_reports.lock().remove(&peer);
+        self.roster.forget(peer);
         self.peers.forget(peer);
         self.inbox.held.lock().forget_member(peer);
     }
@@ -199,8 +177,7 @@ impl Node {
 
     /// Whether large messages have lately got to this peer and back, on a link that we dialled.
     pub fn reaches(&self, peer: ReplicaId) -> bool {
-        let freshness = self.peers.timeouts().freshness();
-        self.probed.lock().get(&peer).is_some_and(|at| at.elapsed() < freshness)
+        self.roster.was_probed_within(peer, self.peers.timeouts().freshness())
     }
 
     /// What a candidate or a leader shows in its frequent messages.
@@ -213,7 +190,7 @@ impl Node {
     }
 
     pub fn silence(&self) -> Duration {
-        self.contact.lock().map_or(Duration::MAX, |contact| contact.elapsed())
+        self.findings.lock().contact.map_or(Duration::MAX, |contact| contact.elapsed())
     }
 
     pub fn note_report(&self, peer: ReplicaId, asked: Instant, report: Option<Report>) {
@@ -221,45 +198,24 @@ impl Node {
         let report = if self.members.is_voter(peer) { report } else { report.map(as_learner) };
         let store_time = report.and_then(|report| report.store_time());
         self.peers.note_store_time(peer, store_time.unwrap_or_default());
-        self.last_reports.lock().extend(report.map(|report| (peer, report)));
-        match report {
-            Some(report) => self.reports.lock().insert(peer, (asked, report)),
-            None => self.reports.lock().remove(&peer),
-        };
+        self.roster.note_poll(peer, asked, report);
     }
 
     /// From the peers that are answering. A learner's shows it as no voter, and as unable to lead.
     pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
-        let fresh = self.reports_within(self.peers.timeouts().freshness());
+        let fresh = self.roster.reports_within(self.peers.timeouts().freshness());
         fresh.into_iter().map(|(peer, _, report)| (peer, report)).collect()
     }
 
     /// Whether commands are late at most of the voters that have any. Without a quorum of voters, no
     /// leader could do better. A full link delays reports, so they count for longer here than elsewhere.
     pub fn is_group_late(&self) -> bool {
-        let reports = self.reports_within(latency::LATE_FOR);
+        let reports = self.roster.reports_within(latency::LATE_FOR);
         let ballot = self.log.ballot();
         let voters = reports.iter().filter(|(_, _, it)| it.is_voter && it.ballot == ballot);
         let mut group = Vec::from_iter(voters.map(|(_, _, report)| report.latency));
-        group.push(*self.latency.lock());
+        group.push(self.findings.lock().latency);
         group.len() >= self.members.majority() && latency::is_mostly_late(&group)
-    }
-
-    /// Each peer's last report, however old it is.
-    pub fn last_reports(&self) -> BTreeMap<ReplicaId, Report> {
-        self.last_reports.lock().clone()
-    }
-
-    /// When this peer was asked for its latest report.
-    pub fn asked_at(&self, peer: ReplicaId) -> Option<Instant> {
-        self.reports.lock().get(&peer).map(|(asked, _)| *asked)
-    }
-
-    /// With the age of each.
-    pub fn reports_within(&self, limit: Duration) -> Vec<(ReplicaId, Duration, Report)> {
-        let reports = self.reports.lock();
-        let aged = reports.iter().map(|(peer, (asked, report))| (*peer, asked.elapsed(), *report));
-        aged.filter(|(_, age, _)| *age < limit).collect()
     }
 
     pub fn publish(&self, mut status: Status) {
@@ -394,24 +350,14 @@ async fn assemble<M: Machine>(
         raft: OnceLock::new(),
         inlet: Inlet::closed(),
         inbox: Inbox::new(config.id, lanes.origin.boot),
-        contact: Mutex::default(),
-        is_stranded: false.into(),
-        is_prompt: false.into(),
-        latency: Mutex::default(),
+        findings: Mutex::default(),
         entry_bytes: AtomicU64::new(0),
-        has_wider_link: AtomicBool::new(false),
-        lost_cpu_percent: Mutex::default(),
-        tolerable_lag_bytes: Mutex::default(),
         resignation: Mutex::default(),
         loss_mark: quarantine::stored_loss_mark(&host.disk.list()?).into(),
         health: Mutex::default(),
         owner_reports: parts.owner_reports,
-        probed: Mutex::default(),
-        reader_probed_at: Mutex::default(),
-        mismatch_warned_at: Mutex::default(),
+        roster: Roster::default(),
         is_stopping: false.into(),
-        reports: Mutex::default(),
-        last_reports: Mutex::default(),
         agreed,
         milestone,
         outsiders: Mutex::default(),

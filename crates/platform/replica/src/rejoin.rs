@@ -188,7 +188,7 @@ fn resume(node: &Node) -> Floor {
 /// covers only groups of three, and a larger one outlasts a reboot beside another fault anyway.
 pub fn last_peers(node: &Node) -> Option<Vec<(ReplicaId, Report)>> {
     let voters = node.members.others().filter(|id| node.members.is_voter(*id));
-    let is_up = |id: &ReplicaId| node.probed.lock().get(id).is_some_and(|at| at.elapsed() < DOWN);
+    let is_up = |id: &ReplicaId| node.roster.was_probed_within(*id, DOWN);
     let up = Vec::from_iter(voters.filter(|id| node.reaches(*id) || is_up(id)));
     let is_voter = node.members.is_voter(node.config.id) && node.barrier.lock().is_open();
     (is_voter && up.len() == 1 && node.members.majority() == 2).then_some(())?;

@@ -24,7 +24,8 @@ const TRANSFER_OVERHEAD: usize = 32 << 20;
 /// Starts a checkpoint if one is due, and purges what the last one has made needless.
 pub async fn trim(node: &Node, raft: &Raft) {
     // A peer can keep its checkpoint only if we know the digest there, however long it is away.
-    node.progress.pin_digests(node.last_reports().values().map(|report| report.checkpointed));
+    node.progress
+        .pin_digests(node.roster.last_reports().values().map(|report| report.checkpointed));
     let checkpoint = node.checkpoints.current();
     let is_damaged = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_damaged());
     let covered = next_index(checkpoint.as_ref().and_then(|checkpoint| checkpoint.header.last));
@@ -88,7 +89,7 @@ pub fn bytes_to_send(node: &Node, checkpoint: &Checkpoint, report: Option<&Repor
 
 /// The first index to keep.
 fn wanted_by_peers(node: &Node, raft: &Raft, checkpoint: &Checkpoint) -> u64 {
-    let (mut followers, peers) = (synced_by_followers(node, raft), node.last_reports());
+    let (mut followers, peers) = (synced_by_followers(node, raft), node.roster.last_reports());
     for (id, need) in &mut followers {
         *need = node.peers.checkpoint_sent(*id).unwrap_or(0).max(*need);
     }

@@ -56,7 +56,7 @@ async fn count(node: &Node, mut samples: mpsc::Receiver<(ReplicaId, Sample)>) {
 /// Keeps a link open to one peer while it answers polls, and passes on its digests.
 async fn follow(node: &Node, peer: ReplicaId, samples: &mpsc::Sender<(ReplicaId, Sample)>) {
     loop {
-        if node.asked_at(peer).is_some() {
+        if node.roster.asked_at(peer).is_some() {
             let Err(error) = receive(node, peer, samples).await;
             tracing::debug!(%peer, %error, "a peer's digests have stopped");
         }

@@ -45,7 +45,7 @@ pub async fn run(node: Arc<Node>) {
         late_since = is_late.then(|| late_since.unwrap_or((now, count)));
         let mean = late_since.filter(|(since, _)| now - *since >= WINDOW).map_or(0.0, speed_since);
         if now >= next_test || mean >= beaten {
-            node.has_wider_link.store(false, Relaxed);
+            node.findings.lock().has_wider_link = false;
         }
 
         let (leader, able) = (node.log.leader(), node.health.lock().able());
@@ -71,7 +71,7 @@ pub async fn run(node: Arc<Node>) {
         let is_wider = send(&node, peer, bytes).await.is_ok();
         tracing::info!(bytes, is_wider, "tested whether this replica sends faster than its leader");
         note_rare(if is_wider { "wider-link" } else { "no-wider-link" });
-        node.has_wider_link.store(is_wider, Relaxed);
+        node.findings.lock().has_wider_link = is_wider;
         next_test = Instant::now() + if is_wider { AFTER_A_PASS } else { AFTER_A_FAILURE };
     }
 }

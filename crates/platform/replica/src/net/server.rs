@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use meterline_host::{Incoming, Listener, Stream};
 use openraft::raft::TransferLeaderRequest;
+use parking_lot::Mutex;
 use tokio::{
     io::AsyncReadExt,
     task::{AbortHandle, JoinSet},
@@ -47,7 +48,7 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
     let (mut greeting, mut handshakes) = (JoinSet::new(), Tasks::default());
     let (mut serving, mut links) = (JoinSet::new(), BTreeMap::<_, Tasks>::new());
-    let mut partial = Partial::default();
+    let (mut partial, warnings) = (Partial::default(), Arc::<Warnings>::default());
     loop {
         tokio::select! {
             biased;
@@ -70,7 +71,8 @@ pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
                 links.entry((peer, purpose)).or_default().add(task, limit);
             }
             incoming = listener.accept() => {
-                handshakes.add(greeting.spawn(greet(node.clone(), incoming)), HANDSHAKES);
+                let greet = greet(node.clone(), incoming, warnings.clone());
+                handshakes.add(greeting.spawn(greet), HANDSHAKES);
             }
         }
     }
@@ -111,6 +113,7 @@ impl Partial {
 async fn greet(
     node: Arc<Node>,
     incoming: Box<dyn Incoming>,
+    warnings: Arc<Warnings>,
 ) -> io::Result<(ReplicaId, Hello, Stream)> {
     let config = &node.config;
     // A peer that has never been measured may be far away.
@@ -118,31 +121,36 @@ async fn greet(
         let (mut stream, key) = incoming.secure().await?;
         let peer = key.and_then(|key| node.members.holder_of(key));
         let peer = peer.ok_or(io::ErrorKind::PermissionDenied)?;
-        let hello = read_hello(&node, peer, &mut stream).await?;
+        let hello = read_hello(&node, peer, &mut stream, &warnings).await?;
         if hello.purpose != Purpose::DetourFrom {
             return Ok((peer, hello, stream));
         }
         let peer = detour::far_end(&node, peer, &mut stream).await?;
-        let hello = read_hello(&node, peer, &mut stream).await?;
+        let hello = read_hello(&node, peer, &mut stream, &warnings).await?;
         Ok((peer, hello, stream))
     })
     .await
 }
 
-async fn read_hello(node: &Node, peer: ReplicaId, stream: &mut Stream) -> io::Result<Hello> {
+async fn read_hello(
+    node: &Node,
+    peer: ReplicaId,
+    stream: &mut Stream,
+    warnings: &Warnings,
+) -> io::Result<Hello> {
     let config = &node.config;
     let mut hello = [0; Hello::BYTES];
     // Another version's greeting may have another length.
     stream.read_exact(&mut hello[..1]).await?;
     if hello[0] != Hello::VERSION {
-        warn_of_mismatch(node, peer, "speaks another version: run the same one on all");
+        warnings.give(peer, "speaks another version: run the same one on all");
         return Err(invalid("another version"));
     }
     stream.read_exact(&mut hello[1..]).await?;
     let hello: Hello = borsh::from_slice(&hello)?;
     if hello.group != config.group_hash() {
         let advice = format!("is not of {}: check its configuration and ours", config.group);
-        warn_of_mismatch(node, peer, &advice);
+        warnings.give(peer, &advice);
         return Err(invalid("another group"));
     }
     // A replica that was removed may still ask what has become of it.
@@ -156,12 +164,17 @@ async fn read_hello(node: &Node, peer: ReplicaId, stream: &mut Stream) -> io::Re
     Ok(hello)
 }
 
-/// Such a peer dials many times a second.
-fn warn_of_mismatch(node: &Node, peer: ReplicaId, what: &str) {
-    let mut warned_at = node.mismatch_warned_at.lock();
-    if warned_at.get(&peer).is_none_or(|at| at.elapsed() >= WARN_EVERY) {
-        warned_at.insert(peer, Instant::now());
-        tracing::warn!(%peer, "a replica {what}");
+/// When we last warned that each peer is of another version or group. Such a peer dials many times a second.
+#[derive(Default)]
+struct Warnings(Mutex<BTreeMap<ReplicaId, Instant>>);
+
+impl Warnings {
+    fn give(&self, peer: ReplicaId, what: &str) {
+        let mut warned_at = self.0.lock();
+        if warned_at.get(&peer).is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+            warned_at.insert(peer, Instant::now());
+            tracing::warn!(%peer, "a replica {what}");
+        }
     }
 }
 
