@@ -5,14 +5,15 @@
 //! at once. Otherwise entries leave a gap apart, or two under a heavy load, as far as there is room:
 //! for `entries_in_flight`, and for as many more as leave in one round trip.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use tokio::time::Instant;
 
 const GAP: Duration = Duration::from_millis(2);
-/// An entry earns a gap for each so many bytes. So a load is light up to 8 MB a second.
-const GAP_BYTES: usize = 16 << 10;
-const MOST_EARNED_GAPS: usize = 2;
+/// An entry earns a first gap by its bytes in the first range, and a second by those in the other. So
+/// a load is light up to 250 KB a second, which a few callers that wait for each answer do not reach,
+/// and heavy from 8 MB.
+const EARNING_BYTES: [Range<usize>; 2] = [0..512, 16 << 10..32 << 10];
 /// The most entries that distance adds to those in flight. It is half of a follower's window.
 const MOST_ON_THE_WAY: usize = 32;
 
@@ -67,7 +68,10 @@ impl Cadence {
     pub fn sent(&mut self, bytes: usize, now: Instant) {
         self.uncommitted.push_back(bytes.min(self.full_bytes));
         self.sent_at = now;
-        let earned = GAP * bytes.min(MOST_EARNED_GAPS * GAP_BYTES) as u32 / GAP_BYTES as u32;
+        let earned = |range: Range<usize>| {
+            GAP * (bytes.clamp(range.start, range.end) - range.start) as u32 / range.len() as u32
+        };
+        let earned = EARNING_BYTES.map(earned).into_iter().sum::<Duration>();
         self.paid_until = self.paid_until.clamp(now, now + GAP) + earned;
     }
 
@@ -110,7 +114,8 @@ mod tests {
     #[test]
     fn entries_follow_the_load_and_the_distance() {
         for (case, bytes_a_tick, commit, round_trip, expected) in [
-            ("a light load goes with each commit", 100, 5, 1, (2000, 5)),
+            ("a light load goes with each commit", 20, 5, 1, (2000, 5)),
+            ("a moderate one keeps a gap", 100, 5, 1, (500, 20)),
             ("a heavy one keeps two gaps", 5000, 5, 1, (250, 40)),
             ("distance makes nothing wait for room", 100, 310, 300, (500, 20)),
             ("under a heavy load either", 5000, 310, 300, (250, 40)),
