@@ -41,7 +41,9 @@ Our first form copied a lane out at the end of every bucket, empty or not. A bat
 | 3,000 trees of 1,250 leaves, of which 2% change | 2.66 | 2.01 |
 | 20,000 trees whose sizes follow Zipf's law, of which 85% change | 0.32 | 0.23 |
 
-**An update changes the shape first, and hashes afterwards.** It lists the stale nodes of many trees by their height, and each level is hashed in sixteen lanes. A plan is run at 2,048 nodes, while its buckets are still in the cache. No root, proof or stored byte changes. Without AVX-512 the same lists are hashed one by one, which was not timed.
+**An update changes the shape first, and hashes afterwards.** It lists the stale nodes of many trees by their height, and each level is hashed in sixteen lanes. A plan is run at 2,048 nodes, while its buckets are still in the cache. No root, proof or stored byte changes.
+
+**Without AVX-512 that was a loss at first.** With the lanes switched off on the same Xeon, the two cases went from 3.05 to 3.36, and from 0.36 to 0.40, since the plan costs something and bought nothing. Such a processor now hashes two inputs side by side, with its instructions for SHA. That gave 2.61 for 2.84, and 0.33 for 0.33. We have not timed it on AMD. A processor that has neither, such as an ARM, still pays for the plan.
 
 ## The deciding thread
 

@@ -2,6 +2,8 @@
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod pairs;
 
 use core::fmt;
 

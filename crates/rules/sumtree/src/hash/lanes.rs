@@ -1,17 +1,17 @@
-//! SHA-256 (FIPS 180-4) of sixteen short inputs side by side, on AVX-512.
+//! SHA-256 (FIPS 180-4) of sixteen short inputs side by side, on AVX-512, or else in [`pairs`].
 
 use std::arch::x86_64::*;
 
 use bytemuck::must_cast as cast;
 
-use super::{Hash, Short};
+use super::{Hash, Short, pairs};
 
 const LANES: usize = 16;
 /// Fewer inputs than this are sooner hashed one by one.
 pub const WORTH_LANES: usize = 5;
 
 #[rustfmt::skip]
-const ROUND_CONSTANTS: [[u32; 16]; 4] = [
+pub const ROUND_CONSTANTS: [[u32; 16]; 4] = [
     [0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
      0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174],
     [0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
@@ -26,7 +26,9 @@ const ROUND_CONSTANTS: [[u32; 16]; 4] = [
 /// Each has this `length`, and `write` puts the next one in its place.
 #[inline]
 pub fn hash_first(length: usize, mut write: impl FnMut(&mut [u8]), hashes: &mut [Hash]) -> usize {
-    if !is_x86_feature_detected!("avx512bw") {
+    let is_wide = is_x86_feature_detected!("avx512bw");
+    let has_pairs = is_x86_feature_detected!("sha") && is_x86_feature_detected!("ssse3");
+    if !is_wide && !has_pairs {
         return 0;
     }
     let mut padded = Short::new();
@@ -38,8 +40,20 @@ pub fn hash_first(length: usize, mut write: impl FnMut(&mut [u8]), hashes: &mut 
             write(&mut lane[..length]);
         }
         #[expect(unsafe_code)]
-        // SAFETY: the processor has the one feature that this needs.
-        let digests = unsafe { digests(&lanes, blocks) };
+        // SAFETY: the processor has the features that the chosen way needs.
+        let digests = unsafe {
+            match is_wide {
+                true => digests(&lanes, blocks),
+                false => {
+                    let mut digests = [[0; 32]; LANES];
+                    let inputs = &lanes.as_chunks().0[..hashes.len().div_ceil(2)];
+                    for (two, inputs) in digests.as_chunks_mut().0.iter_mut().zip(inputs) {
+                        *two = pairs::digests(inputs, blocks);
+                    }
+                    digests
+                }
+            }
+        };
         hashes.iter_mut().zip(digests).for_each(|(hash, digest)| *hash = Hash(digest));
         done += hashes.len();
     }
