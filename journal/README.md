@@ -119,6 +119,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [What the checks on a payment's way cost](decisions/cost-of-the-checks-on-payments.md)
 - [One store in PostgreSQL for all of a provider's instances](decisions/shared-store.md)
 - [A store's anchors are in its hubs' logs, and only credit without a voucher waits for them](decisions/store-anchors.md)
+- [A signer's credit travels in its attempt ids](decisions/credit-in-the-attempt-id.md)
 - [One door into a provider's store](decisions/one-door.md)
 - [A fee for each open pair](decisions/fees-for-open-receipts.md)
 - [Files go to format 12 and databases to 3, and no earlier release shares them](decisions/formats-12-and-3.md)

@@ -5,7 +5,12 @@ from collections import Counter
 from collections.abc import Iterable
 from types import SimpleNamespace
 
+from checks_of_charges import SAVING_S, struck_at
 from history import History, Rising, by, is_served, may_be_paid, may_have_begun, promise, rises
+
+# By docs/store.md: credit that a store catches up with is rounded up by one part in this many.
+FIGURE_PRECISION = 16_384
+CAUGHT_UP = "earlier credit"
 
 
 @promise("B6 G11", "a copy of a used header or voucher buys nothing, and fetches no answer")
@@ -52,8 +57,25 @@ def work_is_paid_first(h):
     vouchers = by(vouchers, lambda it: (h.payer_of(it[1][0]), it[1][1]))
     for key, calls in by(filter(is_served, h.calls), lambda it: (h.payer_of(it.account), it.provider)).items():
         paid, got = Rising(rises(vouchers[key])), Rising((it.at, it.cost) for it in calls)
-        early = next((it for it in calls if got.by(it.at) > paid.by(it.at)), None)
+        ahead = (it for it in calls if got.by(it.at) > paid.by(it.at))
+        early = next((it for it in ahead if got.by(it.at) > paid.by(it.at) + given_again(h, *key, it.at)), None)
         yield not early or f"{key} had answers worth {got.by(early.at)} for {paid.by(early.at)}: {h.describe(early)}"
+
+
+def given_again(h: History, payer: str, provider: str, at: float) -> int:
+    """The most that a lost store had not confirmed by a payer's last vouchers, which its successor gives again."""
+    if (loss := h.wiped.get(provider)) is None or at < loss.began:
+        return 0
+    is_payers = lambda account: h.payer_of(account) == payer  # noqa: E731
+    served = (it for it in h.calls if it.provider == provider and is_payers(it.account) and is_served(it))
+    lost = list(filter(h.is_in_lost_store, served))
+    paid = (it for it in h.payments if it.pair[1] == provider and is_payers(it.pair[0]) and it.statement)
+    most = 0
+    for payments in by((it for it in paid if it.at < loss.undone), lambda it: it.pair).values():
+        last = max(payments, key=lambda it: it.total)
+        unconfirmed = (it for it in lost if it.at + SAVING_S > last.began or struck_at(h, it) is not None)
+        most += sum(it.cost for it in unconfirmed) + last.total // FIGURE_PRECISION
+    return most
 
 
 def pairs_by_payer(h):
@@ -77,18 +99,36 @@ def payments_are_work_or_credit(h):
             yield not rest or f"{pairs} paid {paid}, and has {credit} of credit: {rest:+} is neither that nor work"
 
 
+def paid_since(h: History, pairs: list[tuple[str, str]], loss: SimpleNamespace) -> tuple[int, int]:
+    """The least and the most. A voucher that was on its way when the folder was lost may count for either store."""
+    earlier = by((it for it in h.payments if it.pair in pairs and it.began < loss.undone), lambda it: it.pair)
+    least = most = sum(h.final[pair] for pair in pairs)
+    for payments in earlier.values():
+        least -= max((it.total for it in payments if may_be_paid(it)), default=0)
+        most -= max((it.total for it in payments if it.statement and it.at < loss.undone), default=0)
+    return least, most
+
+
 @promise("G1 G17", "after a folder is lost, so is all that was paid since")
 def a_new_store_is_exact(h):
-    """A voucher that was on its way when the folder was lost may count for either store."""
     for (payer, provider), pairs in pairs_by_payer(h):
         if loss := h.wiped.get(provider):
-            earlier = by((it for it in h.payments if it.pair in pairs and it.began < loss.undone), lambda it: it.pair)
-            least = most = sum(h.final[pair] for pair in pairs)
-            for payments in earlier.values():
-                least -= max((it.total for it in payments if may_be_paid(it)), default=0)
-                most -= max((it.total for it in payments if it.statement and it.at < loss.undone), default=0)
+            least, most = paid_since(h, pairs, loss)
             has = charged_in_store(h, payer, provider) + h.credit[payer, provider]
             yield least <= has <= most or f"{pairs} paid the new store {least} to {most}, and got {has}"
+
+
+@promise("G17 B12", "a payer at a live hub keeps its credit when a folder is lost")
+def credit_outlasts_a_store(h: History) -> Iterable[bool | str]:
+    """By docs/store.md, it may lose a voucher that was on its way."""
+    for (payer, provider), pairs in pairs_by_payer(h):
+        if provider in h.wiped and not any(h.is_frozen(account) for account, _ in pairs):
+            sold = (row for it in h.of["sales"] if it.provider == provider for row in it.sold)
+            ours = (row for row in sold if h.payer_of(row["payer"]) == payer and row["route"] != CAUGHT_UP)
+            has = sum(int(row["charged"]) for row in ours) + h.credit[payer, provider] + h.refunded(payer, provider)
+            least, most = paid_since(h, pairs, h.wiped[provider])
+            paid = sum(h.final[pair] for pair in pairs) - (most - least)
+            yield has >= paid or f"{pairs} paid {paid}, and got {has} from the two stores"
 
 
 @promise("G1 K13", "all that `accept` has taken, it has reported as paid, once, even if it was interrupted")

@@ -3,6 +3,7 @@
 import json
 import signal
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 
@@ -33,9 +34,17 @@ class Counter:
         self.store = shop.database if self.settings else fleet.store()
         fleet.sell(self.gate)
 
+    def stop(self):
+        self.fleet.kill("gate", how=signal.SIGTERM)
+
     @contextmanager
     def by_hand(self):
-        self.fleet.kill("gate", how=signal.SIGTERM)
+        """A gateway that restarts asks for the pair's total, which no earlier release did. So a file's runs on."""
+        if self.settings:
+            self.stop()
+        elif self.fleet.processes["gate"].poll() is None:
+            self.fleet.get(f"{self.gate}/work", signer_for(self.fleet, self.gate).header(0, 0))
+            Path(f"{self.store}-lock").unlink(missing_ok=True)
         with taking_bare_vouchers(self.store, afterwards=ORDERS):
             yield
 
@@ -74,6 +83,7 @@ class Counter:
 
     def given_after_a_restart(self):
         """All that the payer has as work or as credit, once the attempt is decided."""
+        self.stop()
         set_door(self.store, None)
         self.fleet.gate(settings=self.settings)
         until("the decision", lambda: not self.undecided())

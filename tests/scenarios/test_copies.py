@@ -161,7 +161,8 @@ def test_a_restored_backup_does_not_cost_a_later_lost_answer_its_credit(fleet, t
     lose_an_answer_and_freeze(fleet, proxy, gate)
     require(fleet.balance("payee") == 4 * PRICE, "the lost step is in no root")
     until("the decision", lambda: fleet.metrics("gate")["till_undecided"] == 0, 120)
-    assert (fleet.received() - before, fleet.metrics("gate")["till_owed"]) == (PRICE, PRICE)
+    last_credit = PRICE * trigger
+    assert (fleet.received() - before, fleet.metrics("gate")["till_owed"]) == (PRICE, PRICE + last_credit)
 
 
 def test_a_killed_gateways_store_keeps_its_lost_answer_when_it_is_adopted(fleet, trigger):

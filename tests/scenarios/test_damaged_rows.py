@@ -113,7 +113,8 @@ def test_a_lost_stores_refund_is_not_debited_from_credit_that_was_pledged_after_
     shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
     shop.do("repair-store")
     shop.do(f"refunds --release {fleet.keys['payer']}")
-    assert shop.credit(gate) == CREDIT
+    # With the call that the lost store's last voucher bought.
+    assert shop.credit(gate) == CREDIT + PRICE
 
 
 def test_a_release_after_a_repair_repeats_no_refund_of_a_lost_store(fleet, shop):

@@ -47,24 +47,3 @@ def test_an_instance_presents_while_the_synchronous_standby_is_down(fleet, shop,
         within(60, lambda: shop.readiness(0)[0] != 200)
     fleet.freeze()
     assert within(60, lambda: fleet.balance("payee") == PRICE)
-
-
-def credit_after_a_lost_folder(fleet, shop, is_lost):
-    fleet.launch()
-    shop.sell(fleet.gate(), 3)
-    fleet.kill("gate")
-    if is_lost:
-        fleet.do("forget-store --lost --key shop.key")
-    return shop.spend_credit(gate := fleet.gate("next" if is_lost else "gate")), gate
-
-
-@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/lost-folder-loses-credit.md")
-def test_credit_outlasts_the_loss_of_a_folder(fleet, shop, trigger):
-    assert credit_after_a_lost_folder(fleet, shop, trigger)[0] == 2
-
-
-def test_a_lost_folder_costs_a_payer_only_its_credit_and_the_provider_nothing(fleet, shop):
-    _, gate = credit_after_a_lost_folder(fleet, shop, True)
-    shop.sell(gate, 4)
-    shop.require_rooted(4)
-    assert int(fleet.spent()) == 4 * PRICE

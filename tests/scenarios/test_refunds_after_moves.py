@@ -39,17 +39,18 @@ def test_restored_credit_is_refunded_although_its_payer_has_moved(fleet):
     assert refunded(fleet, gate) == CREDIT
 
 
-def test_a_refund_is_unknown_while_the_hub_that_its_credit_came_from_is_away(fleet):
+def test_a_refund_waits_while_the_hub_that_its_credit_came_from_is_away(fleet):
     fleet.launch(hubs=2)
     fleet.sell(gate := fleet.gate(), fleet.payment(gate, CREDIT + PRICE))
     go_on_from_a_backup(fleet)
     release(fleet)
     fleet.do("move --to 1 --key payer.key")
+    before = fleet.balance("payer")
     fleet.kill("hub0-0", how=signal.SIGSTOP)
-    said = fleet.run(f"refund --to {gate} --key payer.key --account 1/0")
+    said = fleet.run(f"refund --to {gate} --key payer.key --account 1/0 --wait-s 10")
     fleet.kill("hub0-0", how=signal.SIGCONT)
-    assert said.code == 3 and "unknown" in said.err, said
-    assert within(120, lambda: refunded(fleet, gate) == CREDIT)
+    assert said.code == 3, said
+    assert within(120, lambda: fleet.balance("payer") - before == CREDIT - FEE)
 
 
 def test_a_second_restore_takes_nothing_for_a_refund_from_before_the_first(fleet):
@@ -64,7 +65,8 @@ def test_a_second_restore_takes_nothing_for_a_refund_from_before_the_first(fleet
     fleet.sell(fleet.gate(), fleet.payment(gate, CREDIT + PRICE))
     go_on_from_a_backup(fleet)
     release(fleet)
-    assert refunded(fleet, gate) == CREDIT
+    # With the call that the lost store's last voucher bought.
+    assert refunded(fleet, gate) == CREDIT + PRICE
 
 
 def launch_two_hubs_with_their_own_validators(fleet):

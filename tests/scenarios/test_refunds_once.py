@@ -106,11 +106,12 @@ def test_a_backup_refunds_whatever_an_unrelated_store_did_and_its_original_does_
     (spare := fleet.folder / "spare-data" / fleet.store().parent.name).mkdir(parents=True)
     shutil.copy(fleet.folder / "copy.receipts", spare / "provider.receipts")
     fleet.do("forget-store --key shop.key"), fleet.gate("spare"), fleet.kill("spare")
-    assert release(fleet, "spare")["released"] == CREDIT
-    assert refund(fleet, fleet.gate("spare")) == CREDIT
+    # With the call that the lost store's last voucher bought.
+    assert release(fleet, "spare")["released"] == CREDIT + PRICE
+    assert refund(fleet, fleet.gate("spare")) == CREDIT + PRICE
     fleet.kill("spare"), fleet.do("forget-store --key shop.key")
     assert refund(fleet, fleet.gate()) == 0
-    assert fleet.balance("payer") - before == 2 * (CREDIT - FEE)
+    assert fleet.balance("payer") - before == 2 * (CREDIT - FEE) + PRICE
 
 
 def test_a_copy_from_before_a_refund_of_idle_credit_does_not_sell_it(fleet, shop):

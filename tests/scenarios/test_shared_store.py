@@ -136,7 +136,7 @@ def test_a_store_that_has_gone_back_sells_nothing_until_it_is_forgotten(fleet, s
     assert shop.has_started(0) and shop.has_started(1)
     assert fleet.buy(gates[0], used)[0] == 402
     assert shop.spend_credit(gates[1]) == 1, "the backup's credit"
-    assert shop.buy(gates[0], 9)[0] == 402, "a replay of a lost step"
+    assert [shop.buy(gates[0], 9)[0] for _ in range(2)] == [200, 402], "the last voucher's credit, and no lost step"
     assert (said := shop.run("statement")).code == 0, said
     fleet.kill(*VALIDATORS)
     assert [shop.buy(gates[total % 2], total)[0] for total in range(10, 15)] == [200] * 4 + [503]

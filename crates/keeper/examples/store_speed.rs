@@ -27,7 +27,7 @@ use meterline_orders::{self as orders, Command, Item, Work};
 use meterline_payments::{Store as _, Unavailable};
 use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId, Receipt, Voucher};
 use tokio::{sync::Semaphore, task::JoinSet, time::sleep};
-use traffic::{CHARGE, ITEM, LEDGER, PROVIDER, STEP, order, payments};
+use traffic::{CHARGE, ITEM, LEDGER, PROVIDER, STEP, order, payments, vouchers};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -124,10 +124,12 @@ async fn offer(
             let turn = PAYERS_PER_HUB / run * run;
             let payers =
                 Vec::from_iter((0..run).map(|it| account(hub, (first % turn + it) as u32)));
-            let paid = payments(&payers, Amount((first / turn + 1) * STEP.0), Epoch(1));
+            let total = Amount((first / turn + 1) * STEP.0);
             let served = match kind {
-                Kind::Bare => keep(&store, paid).await,
-                Kind::Call { has_answer } => sell(&store, paid, has_answer).await,
+                Kind::Bare => keep(&store, payments(&payers, total, Epoch(1))).await,
+                Kind::Call { has_answer } => {
+                    sell(&store, &vouchers(&payers, total), has_answer).await
+                }
             };
             drop(place);
             served.expect("the store works") - due
@@ -153,13 +155,13 @@ async fn keep(store: &Store, paid: Vec<(Voucher, Receipt)>) -> Result<Instant, U
 /// Returns when the answers could leave.
 async fn sell(
     store: &Store,
-    paid: Vec<(Voucher, Receipt)>,
+    vouchers: &[Voucher],
     has_answer: bool,
 ) -> Result<Instant, Unavailable> {
     // A gateway's requests do not share one item's reference counts either.
     let item = Item::new(&ITEM.route, ITEM.model.as_deref());
     let start = orders::Purpose::Start { item, funds: STEP, is_whole: true };
-    let calls = order(store, &paid, &start, 0).await?;
+    let (calls, _) = order(store, (vouchers, Epoch(1)), &start, 0).await?;
     let work = Work { cost: CHARGE, ..Work::default() };
     let answer = || has_answer.then(|| vec![b'a'; 300].into());
     let finish =

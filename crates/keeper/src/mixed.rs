@@ -87,7 +87,11 @@ impl Keeper {
             let findings = vec![Finding::BareTakings(found.into())];
             let learnt = self
                 .orders()
-                .run(signer, Command::Learn { account, findings, allowance }, None)
+                .run(
+                    signer,
+                    Command::Learn { account, findings, allowance, figure_key: Default::default() },
+                    None,
+                )
                 .await;
             learnt.map_err(|why| store.check().err().unwrap_or(Error::Unconverted(why.0)))?;
         }

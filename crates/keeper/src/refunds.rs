@@ -368,7 +368,7 @@ impl Keeper {
         Ok(amount > Amount::ZERO)
     }
 
-    fn origin(&self, ancestors: &[u64]) -> u64 {
+    pub(crate) fn origin(&self, ancestors: &[u64]) -> u64 {
         ancestors.first().copied().unwrap_or(self.store().instance())
     }
 

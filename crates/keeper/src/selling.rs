@@ -70,6 +70,15 @@ impl Exposure for Keeper {
         Ok(self.hubs.anchor(hubs, call_ms).await?)
     }
 
+    async fn has_booked(&self, account: AccountId, total: Amount) -> Result<bool, Unavailable> {
+        let crate::Storage::Postgres(database) = self.store() else { return Ok(false) };
+        Ok(database.has_booked(account, total).await?)
+    }
+
+    async fn origin(&self) -> Result<u64, Unavailable> {
+        Ok(Keeper::origin(self, &self.store().ancestors().await?))
+    }
+
     async fn is_plausible(&self, hub: HubId, epoch: Epoch) -> bool {
         let Ok(hub) = self.hubs.get(hub).await else { return false };
         self.hubs.is_plausible(&hub, epoch).await

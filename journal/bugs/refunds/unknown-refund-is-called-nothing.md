@@ -8,4 +8,4 @@ Restored credit goes back only once the store has learnt the totals of the accou
 
 Now the rules are told that some accounts are unknown. If the refund depends on them, the order stays unused and gets `meterline_busy`, and the command exits with 3. Its other message no longer guesses why credit stays.
 
-Test: `test_a_refund_is_unknown_while_the_hub_that_its_credit_came_from_is_away`.
+A restored backup now keeps its pairs, so only converted or repaired credit meets this. Tests: `a_refund_is_unknown_while_the_accounts_that_paid_its_credit_are` and `test_a_refund_waits_while_the_hub_that_its_credit_came_from_is_away`.

@@ -86,6 +86,8 @@ async fn a_second_store_must_replace_the_first_and_then_pays_for_no_old_work() {
     shop.buy_step(&second, 1, 1).await;
     assert!(shop.refusal_to_start("a").contains("forget-store"));
 
+    // It gives again the one call that the last voucher bought.
+    shop.buy_step(&second, 0, 5).await;
     // The new store has no record of the five steps that this payment repeats.
     proxy.mute();
     let _request = second.begin("/work", &shop.steps(0, 4), "\r\n").await;

@@ -97,6 +97,7 @@ async fn credit_beside_submit() -> Vec<u64> {
     for _ in 0..2 {
         let allowance = keeper.limits(HUB).await.unwrap().unwrap().allowance;
         let learn = Command::Learn {
+            figure_key: Default::default(),
             account: account(0),
             findings: attempts.map(forget).into(),
             allowance,

@@ -6,7 +6,9 @@ use meterline_host::{Os, System};
 use meterline_keeper::{Keeper, Policy};
 use meterline_orders::{CallId, Command, Finding, Item, Order, Payment, Purpose, Take, Verdict};
 use meterline_payments::Exposure;
-use meterline_protocol::{Amount, Receipt, Statement, Submission, Voucher, ledger::Terms};
+use meterline_protocol::{
+    Amount, AttemptId, Receipt, Statement, Submission, Voucher, ledger::Terms,
+};
 
 use crate::shop::{HUB, Shop, account, until};
 
@@ -33,12 +35,13 @@ pub async fn open_attempt(shop: &Shop, keeper: &Keeper, payer: u32, total: u64) 
         token: [0; 16],
         payment: Payment::Unsent(submission.attempt.0),
         is_signer_known: true,
-        findings: vec![Finding::NoReceipt],
+        figure_key: Default::default(),
+        findings: vec![Finding::NoReceipt, Finding::Asked],
         allowance: keeper.limits(HUB).await.unwrap().unwrap().allowance,
     };
     let reply = keeper.orders().run(signer, Command::Take(take.into()), None).await.unwrap();
-    assert!(matches!(reply.verdict, Verdict::Send(_)), "{reply:?}");
-    submission
+    let Verdict::Send(key) = reply.verdict else { panic!("{reply:?}") };
+    Submission { attempt: AttemptId(key.id), ..submission }
 }
 
 /// Does what a sweep does for a pair, and returns its payer's credit.
@@ -50,6 +53,7 @@ pub async fn sweep(
 ) -> u64 {
     keeper.expect_news(HUB).await;
     let learn = Command::Learn {
+        figure_key: Default::default(),
         account: account(payer),
         findings: Vec::from_iter(found.map(|it| Finding::Receipt(it.into()))),
         allowance: keeper.limits(HUB).await.unwrap().unwrap().allowance,

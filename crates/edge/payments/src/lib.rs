@@ -10,6 +10,7 @@
 //! [`Exposure`], so the simulation runs it as it is.
 
 mod cache;
+mod catching_up;
 mod deposits;
 mod handles;
 mod hubs;

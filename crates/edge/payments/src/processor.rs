@@ -42,6 +42,7 @@ pub struct Shared {
     pub system: Arc<dyn System>,
     pub store: Arc<dyn Store>,
     pub exposure: Arc<dyn Exposure>,
+    pub started_ms: u64,
     pub lookup: Lookup,
     pub deposits: Deposits,
     pub moves: Moves,
@@ -91,6 +92,7 @@ impl Processor {
         Self(Arc::new(Shared {
             lookup: Lookup::new(provider.client().clone(), identity, provider.id()),
             provider: provider.with_patience(HUB_TIMEOUT),
+            started_ms: system.unix_ms(),
             system,
             store,
             exposure,

@@ -1,4 +1,4 @@
-//! Credit that was converted, restored or repaired has no pairs' rows, and a refund needs those of
+//! Credit that was converted or repaired has no pairs' rows, and a refund needs those of
 //! the accounts that paid it. An order brings back only its own.
 
 use std::time::Duration;
@@ -24,6 +24,11 @@ impl Shared {
         if reply.verdict != Verdict::NotStarted || reply.standing.credit == Amount::ZERO {
             return Ok(true);
         }
+        Ok(self.recall_others(signer, own).await)
+    }
+
+    /// Learns the totals of the signer's other accounts with the same owner. Returns whether it could.
+    pub async fn recall_others(&self, signer: PublicKey, own: AccountId) -> bool {
         let recall = async {
             let ledger = self.provider.client().ledger();
             let owner = ledger.account(own).await.ok()??.owner;
@@ -32,7 +37,7 @@ impl Shared {
             let recalls = others.take(MAX_ACCOUNTS).map(|it| self.recall(signer, it.id));
             join_all(recalls).await.into_iter().collect()
         };
-        Ok(timeout(PATIENCE, recall).await == Ok(Some(())))
+        timeout(PATIENCE, recall).await == Ok(Some(()))
     }
 
     async fn recall(&self, signer: PublicKey, account: AccountId) -> Option<()> {
@@ -42,8 +47,7 @@ impl Shared {
             true => self.secured(account).await?,
             false => self.newest(account, signer).await?.ok()?,
         };
-        let (findings, allowance) = (vec![finding], limits.allowance);
-        self.run(signer, Command::Learn { account, findings, allowance }).await.ok().map(drop)
+        self.learn((signer, account), vec![finding], limits).await.ok()?.then_some(())
     }
 
     /// What the ledger has of a pair at a frozen hub.

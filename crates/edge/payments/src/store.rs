@@ -111,6 +111,16 @@ pub trait Exposure: Send + Sync {
         Ok(true)
     }
 
+    /// Whether the store has taken a receipt of this total or a higher one, if it can lose a signer's row alone.
+    async fn has_booked(&self, _account: AccountId, _total: Amount) -> Result<bool, Unavailable> {
+        Ok(false)
+    }
+
+    /// The name under which the ledger counts the refunds of this store, and of those it was restored from.
+    async fn origin(&self) -> Result<u64, Unavailable> {
+        Ok(0)
+    }
+
     /// Whether the hub could have reached `epoch`. No other receipt is believed.
     async fn is_plausible(&self, hub: HubId, epoch: Epoch) -> bool;
 

@@ -103,8 +103,8 @@ impl Shared {
             }
             findings
         };
-        let allowance = self.exposure.limits(account.hub).await?.unwrap_or(limits).allowance;
-        self.run(signer, Command::Learn { account, findings, allowance }).await.map(drop)
+        let limits = self.exposure.limits(account.hub).await?.unwrap_or(limits);
+        self.learn((signer, account), findings, limits).await.map(drop)
     }
 
     async fn at_frozen_hub(

@@ -7,7 +7,7 @@ use meterline_orders::{
     AttemptKey, CallId, Closed, Command, Finding, MAX_AHEAD_MS, Order, Payment, Purpose,
     SignersHubs, Standing, Take, Token, Verdict,
 };
-use meterline_protocol::{Amount, HubId, Receipt, Refusal};
+use meterline_protocol::{Amount, HubId, Receipt, Refusal, Voucher};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
@@ -28,6 +28,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(28);
 const MAX_WAITING_PER_HUB: usize = 1024;
 /// The later payments of calls under way have a line of their own, which new calls cannot fill.
 const MAX_LATER_WAITING_PER_HUB: usize = 256;
+const INQUIRY_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
 /// One order that is being taken.
@@ -72,9 +73,19 @@ impl Processor {
     pub async fn take(&self, order: Order, purpose: Purpose, token: Token) -> Outcome {
         let payment = Payment::Unsent(self.0.new_attempt_id());
         let (findings, allowance, is_signer_known) = Default::default();
+        let figure_key = self.0.figure_key();
         let request = Request {
             shared: self.0.clone(),
-            take: Take { order, purpose, token, payment, findings, allowance, is_signer_known },
+            take: Take {
+                order,
+                purpose,
+                token,
+                payment,
+                findings,
+                allowance,
+                figure_key,
+                is_signer_known,
+            },
             began: Instant::now(),
             backoff: Duration::from_millis(1),
             voids: 0,
@@ -209,6 +220,7 @@ impl Request {
             match self.commit(limits).await? {
                 Verdict::Send(key) => self.send(key).await,
                 Verdict::AskNewest => self.ask_newest().await?,
+                Verdict::AskRooted(proof) => Box::pin(self.ask_rooted(&proof)).await?,
                 Verdict::AskSigner => {
                     if !self.check_signer().await? {
                         return Err(self.obstacle.take().unwrap_or(Refused::Busy));
@@ -279,8 +291,10 @@ impl Request {
         self.forget_attempt();
         self.shared.announce(signer, self.take.target(), &reply.verdict);
         // These come before the key is checked, and before the pair's total is known.
-        let is_early =
-            matches!(reply.verdict, Verdict::AskNewest | Verdict::Expired | Verdict::Replay);
+        let is_early = matches!(
+            reply.verdict,
+            Verdict::AskNewest | Verdict::AskRooted(_) | Verdict::Expired | Verdict::Replay
+        );
         if !is_early || reply.standing.newest.is_some() {
             self.standing = Some(reply.standing);
         }
@@ -342,21 +356,25 @@ impl Request {
     async fn ask_newest(&mut self) -> Result<(), Refused> {
         let Order { signer, voucher, .. } = self.take.order;
         let is_new = matches!(self.take.payment, Payment::Unsent(_));
-        let is_proven = !is_new || self.check_signer().await?;
+        let is_known = self.standing.is_some_and(|it| it.newest.is_some());
+        let is_proven = !is_new || is_known || self.check_signer().await?;
+        // What the store knows is answer enough for an inquiry, if the hub is away.
+        let may_go_on = is_new && is_known && self.take.order.is_inquiry();
+        let patience = if may_go_on { INQUIRY_PATIENCE } else { REQUEST_TIMEOUT };
         loop {
             let newest = self.unless_overdue(Box::pin(self.shared.newest(voucher.account, signer)));
-            match newest.await.flatten().transpose()? {
+            match timeout(patience, newest).await.ok().flatten().flatten().transpose()? {
                 Some(finding) => {
                     // A key that may be a stranger's must leave no rows of its own choosing.
                     if !is_proven && matches!(finding, Finding::NoReceipt) {
                         self.take.order.unanswered.clear();
                     }
-                    self.take.findings.push(finding);
+                    self.take.findings.extend([finding, Finding::Asked]);
                     // A hub that keeps naming a total that it cannot prove must not keep us spinning.
                     return if is_new { Ok(()) } else { self.pause().await };
                 }
-                // Credit that was converted or restored has no pair's row, and needs no voucher.
-                None if is_new && is_proven && self.has_enough_credit() => {
+                // Credit that was converted or repaired has no pair's row, and needs no voucher.
+                None if may_go_on || (is_new && is_proven && self.has_enough_credit()) => {
                     self.note(Sent::Delayed(Refused::Busy));
                     return Ok(());
                 }
@@ -398,6 +416,28 @@ impl Request {
         let hubs: &[HubId] = if self.receipt.is_some() { &[self.hub()] } else { &self.hubs };
         let anchored = self.shared.exposure.anchor(hubs, self.take.order.call.unix_ms());
         Ok(self.unless_overdue(anchored).await.unwrap_or(Ok(false))?)
+    }
+
+    /// A hub that freezes meanwhile may never have that root.
+    async fn ask_rooted(&mut self, proof: &(Voucher, Receipt)) -> Result<(), Refused> {
+        let (signer, Voucher { account, total, .. }) = (self.take.order.signer, proof.0);
+        let attempt = AttemptKey { account, total, id: proof.1.statement.attempt.0 };
+        loop {
+            let rooted = self.unless_overdue(self.shared.rooted(signer, proof)).await;
+            if let Some(rooted) = rooted.flatten() {
+                // Its wallet no longer names the accounts that it has left.
+                if attempt.shows_other_accounts(self.take.figure_key) {
+                    self.unless_overdue(self.shared.recall_others(signer, account)).await;
+                }
+                self.take.findings.push(rooted);
+                return Ok(());
+            }
+            self.take_place()?;
+            self.pause().await?;
+            if self.limits().await?.is_some_and(|it| it.is_frozen) {
+                return Ok(());
+            }
+        }
     }
 
     async fn ask_secured(&mut self) -> Result<(), Refused> {
@@ -447,6 +487,7 @@ impl Request {
             }),
             Verdict::TooManyAttempts | Verdict::AskAccounts => Err(Refused::Busy),
             Verdict::AskNewest
+            | Verdict::AskRooted(_)
             | Verdict::AskSigner
             | Verdict::AskAnchor
             | Verdict::AskSecured

@@ -101,6 +101,8 @@ pub struct Batch {
     provider: ProviderId,
     takes_any_text: bool,
     instance: InstanceId,
+    /// A new server, and a dump that is adopted or restored on the same one, each begin another.
+    run: u64,
     attempts: BTreeMap<HubId, usize>,
     writes: Writes,
     /// How much others may have taken at each hub since the snapshot, with all of ours still fitting.
@@ -125,9 +127,10 @@ impl Batch {
         instance: InstanceId,
         attempts: BTreeMap<HubId, usize>,
     ) -> Self {
+        let run = snapshot.started_us ^ head.owner.name ^ head.owner.generation.rotate_right(16);
         let (writes, slack) = Default::default();
         let (provider, takes_any_text) = (head.owner.provider, head.takes_any_text);
-        Self { snapshot, provider, takes_any_text, instance, attempts, writes, slack }
+        Self { run, snapshot, provider, takes_any_text, instance, attempts, writes, slack }
     }
 
     /// Each request's outcome holds once the unit beside it has been saved.
@@ -171,6 +174,7 @@ impl Batch {
         let context = Context {
             now_ms,
             instance: self.instance,
+            run: self.run,
             is_alive: &|instance| alive.contains(&instance),
             taken: takings.get(&hub).map_or(Amount::ZERO, |it| it.total),
             hub_attempts: self.attempts.get(&hub).copied().unwrap_or_default(),

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use meterline_orders::{CallId, Command, OpenRefund, Reply, Survey};
 use meterline_payments::Unavailable;
-use meterline_protocol::{Amount, HubId, PublicKey};
+use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
 use tokio::time::Instant;
 
 use super::{
@@ -99,6 +99,19 @@ impl Database {
         let sql = "SELECT FROM lease WHERE until_ms < now_ms() + $1 LIMIT 1";
         let left_ms = (LEASE - 2 * RENEWAL_INTERVAL).as_millis() as i64;
         Ok(!self.shared.checked(self.shared.records.query(sql, &[&left_ms])).await?.is_empty())
+    }
+
+    pub(crate) async fn has_booked(
+        &self,
+        account: AccountId,
+        total: Amount,
+    ) -> Result<bool, Error> {
+        let sql = "SELECT FROM pair WHERE (hub, account) = ($1, $2) AND highest >= $3 LIMIT 1";
+        let (hub, index) = (i32::from(account.hub.0), i64::from(account.index.0));
+        let total = total.0.to_be_bytes().to_vec();
+        let rows =
+            self.shared.checked(self.shared.records.query(sql, &[&hub, &index, &total])).await?;
+        Ok(!rows.is_empty())
     }
 
     pub(crate) async fn open_refunds(

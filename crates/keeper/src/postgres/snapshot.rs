@@ -18,6 +18,7 @@ use crate::{exposure::Takings, store::Step};
 
 const READ: &str = "
     SELECT 'now', NULL::bytea, NULL::bytea, selling_now_ms(), NULL::int4
+    UNION ALL SELECT 'start', NULL, NULL, (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::int8, NULL
     UNION ALL SELECT 'lease', NULL, NULL, instance, NULL FROM lease WHERE until_ms > least($1, now_ms())
     UNION ALL SELECT 'signer', key, body, version, NULL FROM signer WHERE key = ANY ($2)
     UNION ALL SELECT 'call', signer || id, body, NULL, NULL
@@ -36,6 +37,8 @@ pub struct Wanted {
 #[derive(Default)]
 pub struct Snapshot {
     pub now_ms: u64,
+    /// When the server started, in microseconds.
+    pub started_us: u64,
     pub alive: BTreeSet<InstanceId>,
     /// These two have an entry for all that was wanted.
     pub signers: BTreeMap<PublicKey, Signer>,
@@ -72,6 +75,7 @@ impl Snapshot {
         let number = || row.try_get::<_, i64>(3);
         match table {
             "now" => self.now_ms = number()?.cast_unsigned(),
+            "start" => self.started_us = number()?.cast_unsigned(),
             "lease" => drop(self.alive.insert(InstanceId(number()?.cast_unsigned()))),
             "signer" => {
                 let key = decode(table, key()?)?;

@@ -31,11 +31,11 @@ pub struct Caller {
 
 /// Whether a reply only sends its request to the hub or the ledger, and so confirms nothing to a payer.
 pub fn is_interim(reply: &Reply) -> bool {
-    use Verdict::{AskAnchor, AskDeposit, AskNewest, AskSigner, Fetch, Send};
+    use Verdict::{AskAnchor, AskDeposit, AskNewest, AskRooted, AskSigner, Fetch, Send};
     reply.received == Amount::ZERO
         && matches!(
             reply.verdict,
-            Send(_) | Fetch(_) | AskNewest | AskSigner | AskDeposit | AskAnchor
+            Send(_) | Fetch(_) | AskNewest | AskRooted(_) | AskSigner | AskDeposit | AskAnchor
         )
 }
 

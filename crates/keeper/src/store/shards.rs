@@ -249,6 +249,7 @@ impl Shards {
         let context = Context {
             now_ms,
             instance: self.instance,
+            run: self.instance.0,
             is_alive: &|instance| instance == self.instance,
             taken: usage.taken,
             hub_attempts: usage.attempts.unsigned_abs(),

@@ -69,12 +69,13 @@ pub async fn start(
         token: rand::random(),
         payment: Payment::Unsent(rand::random()),
         is_signer_known: true,
+        figure_key: Default::default(),
         findings: Vec::new(),
         allowance: Allowance { limit, rooted: Epoch(0) },
     };
     loop {
         match store.run(signer, Command::Take(take.clone().into()), None).await?.verdict {
-            Verdict::AskNewest => take.findings = vec![Finding::NoReceipt],
+            Verdict::AskNewest => take.findings = vec![Finding::NoReceipt, Finding::Asked],
             Verdict::Send(key) => {
                 let receipt = receipt(voucher, AttemptId(key.id), Epoch(1));
                 take.findings = vec![Finding::Receipt((voucher, receipt).into())];

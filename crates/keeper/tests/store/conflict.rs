@@ -7,7 +7,7 @@ use meterline_protocol::{Amount, Epoch};
 
 use crate::{
     open, open_to_sell, payers, start,
-    traffic::{CHARGE, STEP, order, payments, takes},
+    traffic::{CHARGE, STEP, offer, order, payments, receipted, receipts, sent, vouchers},
 };
 
 #[tokio::test]
@@ -15,15 +15,17 @@ async fn commands_that_ran_on_room_which_was_gone_are_undone_and_run_again() {
     let folder = tempfile::tempdir().unwrap();
     let (seller, other) = (open_to_sell(folder.path()).await, open(folder.path()).unwrap());
     let (payers, limit) = (payers(3), Amount(1 << 40));
-    let paid = payments(&payers[..2], STEP, Epoch(1));
-    let (bystander, call) = order(&seller, &paid[..1], &start(), 0).await.unwrap()[0];
+    let vouchers = vouchers(&payers[..2], STEP);
+    let (bystander, call) =
+        order(&seller, (&vouchers[..1], Epoch(1)), &start(), 0).await.unwrap().0[0];
     let take = |mut take: Take| {
         take.allowance.limit = limit;
         seller.run(take.order.signer, Command::Take(take.into()), None)
     };
-    let [offer, receipted] = takes(paid[1].clone(), &start(), 0);
+    let offer = offer(vouchers[1], &start(), 0);
     let signer = offer.order.signer;
-    take(offer).await.unwrap();
+    let id = sent(&take(offer.clone()).await.unwrap().verdict);
+    let receipted = receipted(offer, receipts(&[(vouchers[1], id)], Epoch(1)).remove(0));
 
     let (voucher, mut receipt) =
         payments(&payers[2..], limit - STEP - Amount(7), Epoch(1)).remove(0);

@@ -16,10 +16,12 @@ use meterline_keeper::{
     sales::{Day, Sales},
     store::{Accounts, Deposit, Purpose, Store},
 };
-use meterline_orders::{self as orders, Allowance, CallId, Command, Order, Payment, Take, Work};
+use meterline_orders::{
+    self as orders, Allowance, Balance, CallId, Command, Order, Payment, Take, Work,
+};
 use meterline_payments::{Store as _, Unavailable};
 use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId, Receipt, Voucher};
-use traffic::{CHARGE, ITEM, LEDGER, PROVIDER, STEP, order, payments, signer};
+use traffic::{CHARGE, ITEM, LEDGER, PROVIDER, STEP, order, payments, signer, vouchers};
 
 const HUB: HubId = HubId(3);
 const FILES: [&str; 3] = ["store", "store-wal", "store-synced"];
@@ -45,9 +47,10 @@ async fn try_play(
     payers: &[AccountId],
     round: u32,
 ) -> Result<Vec<(Voucher, Receipt)>, Unavailable> {
-    let receipts = payments(payers, Amount(STEP.0 * u64::from(round)), Epoch(round.div_ceil(100)));
+    let vouchers = vouchers(payers, Amount(STEP.0 * u64::from(round)));
     let settle = orders::Purpose::Settle { item: ITEM.clone(), price: CHARGE, keep_ms: 0 };
-    let calls = order(store, &receipts, &settle, round.into()).await?;
+    let (calls, receipts) =
+        order(store, (&vouchers, Epoch(round.div_ceil(100))), &settle, round.into()).await?;
     let sweep = |(signer, call)| store.run(signer, Command::Sweep { calls: vec![call] }, None);
     try_join_all(calls.into_iter().map(sweep)).await?;
     Ok(receipts)
@@ -248,7 +251,9 @@ async fn a_backup_of_a_running_store_can_be_opened() {
     db.execute("VACUUM INTO ?", [backup.path().join("store").to_str()]).unwrap();
     let found = contents(&open(backup.path()).unwrap()).await.unwrap();
     for (signer, rows) in &mut expected.accounts.signers {
-        rows.restore(found.accounts.signers[signer].balance.floor_ms);
+        let Balance { floor_ms, changed_s, .. } = found.accounts.signers[signer].balance;
+        rows.restore(floor_ms);
+        rows.balance.changed_s = changed_s;
     }
     assert_eq!(found, expected);
 }
@@ -293,6 +298,7 @@ async fn a_backup_drops_the_attempts_that_its_store_goes_on_to_decide() {
         token: [0; 16],
         payment: Payment::Unsent([7; 8]),
         is_signer_known: true,
+        figure_key: Default::default(),
         findings: Vec::new(),
         allowance: Allowance { limit: Amount::MAX, rooted: Epoch(0) },
     };
@@ -340,7 +346,8 @@ fn start() -> orders::Purpose {
 async fn one_process_sells_at_a_time_and_the_next_has_its_answers_and_ends_its_calls() {
     let folder = tempfile::tempdir().unwrap();
     let first = open_to_sell(folder.path()).await;
-    let calls = order(&first, &payments(&payers(2), STEP, Epoch(1)), &start(), 0).await.unwrap();
+    let (calls, _) =
+        order(&first, (&vouchers(&payers(2), STEP), Epoch(1)), &start(), 0).await.unwrap();
     let ((signer, call), answer) = (calls[0], Some(Bytes::from("the answer")));
     let work = Work { cost: CHARGE, ..Work::default() };
     first

@@ -5,12 +5,12 @@ use std::sync::LazyLock;
 use futures_util::future::try_join_all;
 use meterline_host::{Os, System};
 use meterline_orders::{
-    Allowance, CallId, Command, Finding, Item, Order, Payment, Purpose, Take, Verdict,
+    Allowance, CallId, Command, Finding, Item, Order, Payment, Purpose, Reply, Take, Verdict,
 };
 use meterline_payments::{Store, Unavailable};
 use meterline_protocol::{
-    AccountId, Amount, Epoch, Group, GroupProof, Hash, LedgerId, ProviderId, PublicKey, Receipt,
-    SecretKey, Signature, Statement, Submission, Voucher,
+    AccountId, Amount, AttemptId, Epoch, Group, GroupProof, Hash, LedgerId, ProviderId, PublicKey,
+    Receipt, SecretKey, Signature, Statement, Voucher,
 };
 
 pub const LEDGER: LedgerId = LedgerId([1; 8]);
@@ -28,34 +28,32 @@ pub fn signer(account: AccountId) -> PublicKey {
     PublicKey(Hash::of(&[&meterline_protocol::encode(&account)]).0)
 }
 
-/// Takes an order for each of these payments, in two commits, and returns their calls. A call's id
-/// is `ahead_ms` after the present.
+/// Takes an order for each of these vouchers, in two commits, and returns their calls and receipts.
+/// A call's id is `ahead_ms` after the present.
 pub async fn order(
     store: &impl Store,
-    payments: &[(Voucher, Receipt)],
+    (vouchers, epoch): (&[Voucher], Epoch),
     purpose: &Purpose,
     ahead_ms: u64,
-) -> Result<Vec<(PublicKey, CallId)>, Unavailable> {
-    let order = async |(voucher, receipt): (Voucher, Receipt)| {
-        let [first, second] = takes((voucher, receipt), purpose, ahead_ms);
-        let Order { signer, call, .. } = first.order;
-        store.run(signer, Command::Take(first.into()), None).await?;
-        let verdict = store.run(signer, Command::Take(second.into()), None).await?.verdict;
+) -> Result<(Vec<(PublicKey, CallId)>, Vec<(Voucher, Receipt)>), Unavailable> {
+    let run = |take: Take| store.run(take.order.signer, Command::Take(take.into()), None);
+    let offers = Vec::from_iter(vouchers.iter().map(|it| offer(*it, purpose, ahead_ms)));
+    let replies = try_join_all(Vec::from_iter(offers.iter().cloned().map(run))).await?;
+    let ids = replies.iter().map(|it| sent(&it.verdict));
+    let paid = receipts(&Vec::from_iter(vouchers.iter().copied().zip(ids)), epoch);
+    let calls = Vec::from_iter(offers.iter().map(|it| (it.order.signer, it.order.call)));
+    let takes = offers.into_iter().zip(paid.clone()).map(|(offer, paid)| receipted(offer, paid));
+    for Reply { verdict, .. } in try_join_all(Vec::from_iter(takes.map(run))).await? {
         assert!(matches!(verdict, Verdict::Started(_) | Verdict::Settled { .. }), "{verdict:?}");
-        Ok((signer, call))
-    };
-    try_join_all(Vec::from_iter(payments.iter().cloned().map(order))).await
+    }
+    Ok((calls, paid))
 }
 
-/// The commands of one order, before and after its receipt.
-pub fn takes(
-    (voucher, receipt): (Voucher, Receipt),
-    purpose: &Purpose,
-    ahead_ms: u64,
-) -> [Take; 2] {
+/// An order's command before its receipt.
+pub fn offer(voucher: Voucher, purpose: &Purpose, ahead_ms: u64) -> Take {
     let signer = signer(voucher.account);
     let call = CallId::new(Os.unix_ms() + ahead_ms, rand::random());
-    let first = Take {
+    Take {
         order: Order {
             signer,
             voucher,
@@ -67,25 +65,43 @@ pub fn takes(
         },
         purpose: purpose.clone(),
         token: rand::random(),
-        payment: Payment::Unsent(receipt.statement.attempt.0),
+        payment: Payment::Unsent(rand::random()),
         is_signer_known: true,
-        findings: vec![Finding::NoReceipt],
+        figure_key: Default::default(),
+        findings: vec![Finding::NoReceipt, Finding::Asked],
         allowance: Allowance { limit: Amount::MAX, rooted: Epoch(0) },
-    };
-    let findings = vec![Finding::Receipt((voucher, receipt).into())];
-    let second = Take { payment: Payment::Reached, findings, ..first.clone() };
-    [first, second]
+    }
 }
 
-/// A step up to `total` by each of `payers`, which share a hub and get neighbouring receipts. Those
-/// have the right shape and size. The store checks no signature.
+pub fn sent(verdict: &Verdict) -> AttemptId {
+    let Verdict::Send(key) = verdict else { panic!("{verdict:?}") };
+    AttemptId(key.id)
+}
+
+pub fn receipted(offer: Take, paid: (Voucher, Receipt)) -> Take {
+    Take { payment: Payment::Reached, findings: vec![Finding::Receipt(paid.into())], ..offer }
+}
+
+pub fn vouchers(payers: &[AccountId], total: Amount) -> Vec<Voucher> {
+    let voucher = |&account| Voucher {
+        account,
+        provider: PROVIDER,
+        total,
+        signature: Signature(rand::random()),
+    };
+    payers.iter().map(voucher).collect()
+}
+
+/// A bare step up to `total` by each of `payers`.
 pub fn payments(payers: &[AccountId], total: Amount, epoch: Epoch) -> Vec<(Voucher, Receipt)> {
-    let submissions = Vec::from_iter(payers.iter().map(|&account| {
-        let signature = Signature(rand::random());
-        let voucher = Voucher { account, provider: PROVIDER, total, signature };
-        Submission { voucher, attempt: rand::random::<u64>().into(), price: None }
-    }));
-    let statement = |Submission { voucher, attempt, .. }: &Submission| Statement {
+    let sent = vouchers(payers, total).into_iter().map(|it| (it, rand::random::<u64>().into()));
+    receipts(&Vec::from_iter(sent), epoch)
+}
+
+/// These share a hub and get neighbouring receipts, which have the right shape and size. The store
+/// checks no signature.
+pub fn receipts(submissions: &[(Voucher, AttemptId)], epoch: Epoch) -> Vec<(Voucher, Receipt)> {
+    let statement = |(voucher, attempt): &(Voucher, AttemptId)| Statement {
         ledger: LEDGER,
         account: voucher.account,
         provider: PROVIDER,
@@ -100,9 +116,9 @@ pub fn payments(payers: &[AccountId], total: Amount, epoch: Epoch) -> Vec<(Vouch
     let group =
         Group::rebuild(&hashes, &GroupProof { signature: Signature(rand::random()), ..run });
     let group = group.expect("the proof has the run's shape");
-    let receipt = |(place, submission): (usize, &Submission)| {
+    let receipt = |(place, submission): (usize, &(Voucher, AttemptId))| {
         let proof = group.prove(place..place + 1);
-        (submission.voucher, Receipt { statement: statement(submission), proof })
+        (submission.0, Receipt { statement: statement(submission), proof })
     };
-    (first..).zip(&submissions).map(receipt).collect()
+    (first..).zip(submissions).map(receipt).collect()
 }

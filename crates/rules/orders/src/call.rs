@@ -32,6 +32,11 @@ impl Item {
     pub fn refund() -> Self {
         Self::new("refund", None)
     }
+
+    /// Credit that a store has caught up with was never among its receipts, so it is a negative sale of this.
+    pub fn caught_up() -> Self {
+        Self::new("earlier credit", None)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,9 +1,9 @@
 //! What can be asked of the rules.
 
-use meterline_protocol::{AccountId, Amount, Epoch, HubId, Receipt, Voucher};
+use meterline_protocol::{AccountId, Amount, Epoch, HubId, Receipt, Voucher, ledger::Repaid};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{AttemptKey, CallId, InstanceId, Item, Order, RefundStep, Token};
+use crate::{AttemptKey, CallId, FigureKey, InstanceId, Item, Order, RefundStep, Token};
 
 /// What the store knows besides the signer's rows.
 #[derive(Clone, Copy)]
@@ -11,6 +11,8 @@ pub struct Context<'a> {
     pub now_ms: u64,
     /// The instance that runs the command.
     pub instance: InstanceId,
+    /// It changes whenever the store could have become an older copy of itself, as at a start.
+    pub run: u64,
     /// It must say no only of an instance whose process or lease has ended.
     pub is_alive: &'a dyn Fn(InstanceId) -> bool,
     /// All that the store has taken at the [command's hub](Command::hub). If that can have risen
@@ -37,6 +39,7 @@ pub enum Command {
         account: AccountId,
         findings: Vec<Finding>,
         allowance: Allowance,
+        figure_key: FigureKey,
     },
     /// Changes nothing, and gives the call's state.
     Read {
@@ -106,6 +109,7 @@ pub struct Take {
     pub payment: Payment,
     pub findings: Vec<Finding>,
     pub allowance: Allowance,
+    pub figure_key: FigureKey,
     /// Whether the ledger has said that the order's key signs for its account. A call starts only on
     /// that or on a receipt of the pair, since credit belongs to a key, which can name any account.
     pub is_signer_known: bool,
@@ -114,7 +118,7 @@ pub struct Take {
 /// How far the order's voucher has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Payment {
-    /// It is to be sent under this fresh attempt id, if it is above the pair's total.
+    /// It is to be sent under an attempt id that is made of these random bytes, if it is above the pair's total.
     Unsent([u8; 8]),
     /// The hub has said that the pair's total has reached it.
     Reached,
@@ -159,6 +163,10 @@ pub enum Finding {
     Receipt(Box<(Voucher, Receipt)>),
     /// The pair had no receipt when the hub was asked.
     NoReceipt,
+    /// One of the findings before it is the hub's answer to [`AskNewest`](crate::Verdict::AskNewest).
+    Asked,
+    /// A receipt that the store may have [missed](crate::Verdict::AskRooted).
+    Rooted(Box<Rooted>),
     /// No copy of this attempt was accepted, or ever will be.
     Refused(AttemptKey),
     /// The pair's total has passed this attempt, and the hub cannot say whether it was accepted.
@@ -177,6 +185,21 @@ pub enum Finding {
     /// No voucher has paid for this order, and no hub has shown that no other copy of the store has
     /// spent its credit. It is not saved.
     Unanchored,
+}
+
+/// A verified receipt whose total a root holds, or that the store has booked.
+#[derive(Clone, Debug)]
+pub struct Rooted {
+    pub proof: (Voucher, Receipt),
+    /// All that the ledger counts as refunded to its account, by any of the provider's stores.
+    pub refunded: Amount,
+    /// The ledger's counts for all of the signer's accounts, and the origin of those that are this store's.
+    pub counts: Vec<Repaid>,
+    pub origin: u64,
+    /// Whether the store's own books have it. It has then lost the signer's row, which a repair brings back.
+    pub is_booked: bool,
+    /// When this instance started. An earlier store took its last order before then.
+    pub since_ms: u64,
 }
 
 /// The end of a call's work.
@@ -201,6 +224,14 @@ impl Command {
             Self::Take(take) => Some((take.order.voucher.account.hub, take.allowance)),
             Self::Learn { account, allowance, .. } => Some((account.hub, *allowance)),
             _ => None,
+        }
+    }
+
+    pub(crate) fn figure_key(&self) -> FigureKey {
+        match self {
+            Self::Take(take) => take.figure_key,
+            Self::Learn { figure_key, .. } => *figure_key,
+            _ => FigureKey::default(),
         }
     }
 

@@ -15,6 +15,7 @@
 mod call;
 mod command;
 pub mod earlier;
+mod figure;
 mod order;
 mod refund;
 mod reply;
@@ -24,7 +25,8 @@ mod table;
 
 pub use crate::{
     call::{Call, Closed, Delivery, Ending, InstanceId, Item, Job, Progress, State, Token},
-    command::{Allowance, Command, Context, Finding, Payment, Purpose, Take, Work},
+    command::{Allowance, Command, Context, Finding, Payment, Purpose, Rooted, Take, Work},
+    figure::FigureKey,
     order::{BALANCE_SEQ, CallId, MAX_UNANSWERED, Order, REFUND_SEQ},
     refund::{MIN_REFUND, OpenRefund, RefundRequest, RefundStatus, RefundStep, Refunds, Transfer},
     reply::{Effects, Reply, Revenue, Sale, SignersHubs, Standing, Verdict},

@@ -37,7 +37,7 @@ pub struct Refunds {
     pub transfer: Option<Transfer>,
     /// All that has gone back for each account, with the fees.
     pub paid: BTreeMap<AccountId, Amount>,
-    /// Credit that another copy may have refunded without the ledger's counting it.
+    /// Credit that another copy may have refunded without the counts of our origin showing it.
     pub uncounted: Amount,
 }
 
@@ -198,7 +198,8 @@ impl Rows {
     pub(crate) fn shares(&self) -> impl Iterator<Item = (Amount, AccountId)> {
         let refunded = |account| self.refunds.as_ref()?.paid.get(account).copied();
         self.pairs.iter().map(move |(account, pair)| {
-            (pair.newest.saturating_sub(refunded(account).unwrap_or_default()), *account)
+            let left = pair.newest.saturating_sub(pair.repaid_before);
+            (left.saturating_sub(refunded(account).unwrap_or_default()), *account)
         })
     }
 }

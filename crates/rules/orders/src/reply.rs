@@ -34,6 +34,8 @@ pub enum Verdict {
     Done,
     /// Ask the hub for the pair's newest receipt.
     AskNewest,
+    /// The store has missed this receipt. Find it [rooted](crate::Finding::Rooted).
+    AskRooted(Box<(Voucher, Receipt)>),
     /// Find out whether the order's key [signs for its account](crate::Take::is_signer_known).
     AskSigner,
     /// Find the pair's [secured total](crate::Finding::Secured).

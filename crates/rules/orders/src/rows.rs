@@ -109,6 +109,11 @@ impl Pair {
         self.signature.is_none() && self.newest > Amount::ZERO && !self.is_final
     }
 
+    fn restore(&mut self) {
+        let Self { newest, signature, epoch, is_final, repaid_before, .. } = *self;
+        *self = Self { newest, signature, epoch, is_final, repaid_before, ..Self::default() };
+    }
+
     /// Notes that the total has reached this voucher. The rise is a gap until it is explained.
     pub(crate) fn raise(&mut self, total: Amount, signature: Signature) {
         if total > self.newest {
@@ -179,8 +184,8 @@ impl Rows {
         }
     }
 
-    /// What a restored backup keeps: the credit. The store that it was made from went on to decide
-    /// its attempts, to raise its totals and to take orders, so every order from before now expires.
+    /// What a restored backup keeps: the credit, and the totals from which it catches up. The store that
+    /// it was made from went on to decide its attempts and to take orders, so every earlier order expires.
     /// It may have sold or refunded any of the credit, so that is pledged, and cannot become cash again.
     pub fn restore(&mut self, now_ms: u64) {
         let Balance { unspent, pledged, floor_ms, .. } = self.balance;
@@ -195,9 +200,13 @@ impl Rows {
             row.set_restored(all, row.paid_for(RESTORED).min(pledged));
         }
         let refunds = self.refunds.take().map(|it| Refunds { request: None, ..*it }.into());
-        *self = Self { refunds, ..Self::with_credit(unspent) };
+        let mut pairs = std::mem::take(&mut self.pairs);
+        pairs.retain(|_, pair| pair.has_paid());
+        pairs.values_mut().for_each(|pair| pair.restore());
+        *self = Self { refunds, pairs, ..Self::with_credit(unspent) };
         (self.balance.pledged, self.balance.doubted) = (unspent, unspent);
         self.balance.floor_ms = floor_ms.max(now_ms);
+        self.balance.changed_s = (now_ms / 1000) as u32;
     }
 
     /// The accounts that a sweep must look at, since they have open attempts or money over the cap.

@@ -84,11 +84,16 @@ mod tests {
         let context = Context {
             now_ms: 0,
             instance: InstanceId(0),
+            run: 0,
             is_alive: &|_| true,
             taken: Amount::ZERO,
             hub_attempts: 0,
         };
-        rows.run(provider, &Command::Learn { account, findings, allowance }, &context);
+        rows.run(
+            provider,
+            &Command::Learn { account, findings, allowance, figure_key: Default::default() },
+            &context,
+        );
         assert!(rows.attempts.is_empty());
         rows.balance.unspent.0
     }

@@ -1,6 +1,8 @@
 //! The cap and the bound on attempts, among commands that run ahead of their commit.
 
-use meterline_orders::{Allowance, CallId, Finding, Item, Order, Payment, Purpose, Take, Verdict};
+use meterline_orders::{
+    Allowance, AttemptKey, CallId, Finding, Item, Order, Payment, Purpose, Take, Verdict,
+};
 use meterline_protocol::{
     AccountId, AccountIndex, AttemptId, Epoch, GroupProof, Hash, LedgerId, Receipt, Signature,
     Voucher, hub::Step,
@@ -25,10 +27,13 @@ fn order(payer: u32, room: Amount) -> [Take; 2] {
         token: [1; 16],
         payment: Payment::Unsent([1; 8]),
         is_signer_known: true,
-        findings: vec![Finding::NoReceipt],
+        figure_key: Default::default(),
+        findings: vec![Finding::NoReceipt, Finding::Asked],
         allowance: Allowance { limit: TAKEN + room, rooted: Epoch(0) },
     };
-    let step = Step { previous: Amount::ZERO, epoch: Epoch(1), attempt: AttemptId([1; 8]) };
+    let id =
+        AttemptKey { account, total: PRICE, id: [1; 8] }.with_figure(PRICE, first.figure_key).id;
+    let step = Step { previous: Amount::ZERO, epoch: Epoch(1), attempt: AttemptId(id) };
     let proof = GroupProof { size: 1, first: 0, flanks: Vec::new(), signature };
     let receipt = Receipt { statement: step.statement(LedgerId::default(), &voucher), proof };
     let findings = vec![Finding::Receipt((voucher, receipt).into())];

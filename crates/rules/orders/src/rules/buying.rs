@@ -14,7 +14,9 @@ const MAX_FETCHED: usize = 64;
 impl Transaction<'_> {
     pub(super) fn take(&mut self, take: &Take) -> Verdict {
         let (order, account) = (&take.order, take.order.voucher.account);
-        self.learn(account, &take.findings);
+        if let Some(behind) = self.learn(account, &take.findings) {
+            return behind;
+        }
         if !order.is_inquiry() && !self.can_start(order.call) {
             return self.refuse_as_expired(take);
         }
@@ -29,7 +31,12 @@ impl Transaction<'_> {
             if pair.lacks_proof() && take.findings.is_empty() {
                 return Verdict::AskNewest;
             }
-            if !order.is_inquiry() && !pair.is_final && order.voucher.total > pair.newest {
+            let is_higher = order.voucher.total > pair.newest;
+            // A voucher would replace the figure of its signer's credit, so that is read first.
+            if pair.run != self.context.run && !pair.is_final && (is_higher || order.is_inquiry()) {
+                return Verdict::AskNewest;
+            }
+            if !order.is_inquiry() && !pair.is_final && is_higher {
                 let state = self.rows.calls.get(&take.target()).map(|call| &call.state);
                 let is_under_way = matches!(state, Some(State::Running { .. } | State::Due { .. }));
                 match self.open_attempt(order, id, is_under_way) {

@@ -2,6 +2,7 @@
 
 mod books;
 mod buying;
+mod catching_up;
 mod claiming;
 mod closing;
 mod converting;
@@ -17,8 +18,8 @@ use smallvec::SmallVec;
 
 pub use self::converting::BareTakings;
 use crate::{
-    Allowance, Attempt, AttemptKey, Balance, Call, CallId, Change, Command, Context, Effects, Pair,
-    RETENTION_MS, Reply, Rows, SignersHubs, Standing, State, Verdict,
+    Allowance, Attempt, AttemptKey, Balance, Call, CallId, Change, Command, Context, Effects,
+    FigureKey, Pair, RETENTION_MS, Reply, Rows, SignersHubs, Standing, State, Verdict,
 };
 
 /// The most rows that a signer can have for calls that never ran, which cost it nothing.
@@ -28,6 +29,7 @@ struct Transaction<'a> {
     rows: &'a mut Rows,
     context: &'a Context<'a>,
     allowance: Allowance,
+    figure_key: FigureKey,
     /// It has over a kilobyte, so it is not moved.
     effects: &'a mut Effects,
     changed: Changed,
@@ -61,6 +63,7 @@ impl Rows {
             rows: self,
             context,
             allowance: command.hub().unwrap_or_default().1,
+            figure_key: command.figure_key(),
             effects: &mut effects,
             changed: Changed::default(),
             ended: Vec::new(),
@@ -113,7 +116,9 @@ impl Transaction<'_> {
                 self.late_checkpoint(call, charge);
                 return self.outcome(call, None);
             }
-            Command::Learn { account, ref findings, .. } => self.learn(account, findings),
+            Command::Learn { account, ref findings, .. } => {
+                return self.learn(account, findings).unwrap_or(Verdict::Done);
+            }
             Command::Extend { call, work_ms } => self.extend(call, work_ms),
             Command::Confirm { call } => self.confirm(call),
             Command::BreakOff { call, released } => self.break_off(call, released),

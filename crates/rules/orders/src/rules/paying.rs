@@ -29,6 +29,7 @@ impl Rows {
         };
         let proven = findings.iter().filter_map(|finding| match finding {
             Finding::Receipt(proof) => Some(proof.1.statement.total),
+            Finding::Rooted(rooted) => Some(rooted.proof.1.statement.total),
             // It decides all of the pair's attempts at once, and is too rare to reckon.
             Finding::Frozen(_) | Finding::BareTakings(_) => Some(Amount::MAX),
             _ => None,
@@ -50,11 +51,14 @@ impl Transaction<'_> {
     ) -> Verdict {
         let Voucher { account, total, signature, .. } = order.voucher;
         let key = AttemptKey { account, total, id };
-        if self.rows.attempts.contains_key(&key) {
-            return Verdict::Send(key);
+        let same_total = self.rows.attempts_within(account, total - Amount(1), total);
+        if let Some(open) =
+            same_total.map(|it| it.0).find(|it| it.random_part() == key.random_part())
+        {
+            return Verdict::Send(open);
         }
-        let room = self.room();
-        if total - self.pair(account).newest > room {
+        let (room, pair) = (self.room(), self.pair(account));
+        if total - pair.newest > room {
             return Verdict::AtCap { room };
         }
         let (open, at_hub) = (self.rows.attempts_of(account).count(), self.context.hub_attempts);
@@ -72,11 +76,13 @@ impl Transaction<'_> {
         }
         let (opened_ms, call) = (self.context.now_ms, Some(order.call));
         let attempt = Attempt { signature, opened_ms, low: Amount::ZERO, call };
+        let key = key.with_figure(self.figure_at(account, &pair, total), self.figure_key);
         self.set_attempt(key, Some(attempt));
         Verdict::Send(key)
     }
 
-    pub(super) fn learn(&mut self, account: AccountId, findings: &[Finding]) {
+    /// Returns what must be found first, if it meets a receipt that the store has missed.
+    pub(super) fn learn(&mut self, account: AccountId, findings: &[Finding]) -> Option<Verdict> {
         let tells_total = |it: &Finding| {
             matches!(
                 it,
@@ -84,12 +90,13 @@ impl Transaction<'_> {
                     | Finding::NoReceipt
                     | Finding::Secured(_)
                     | Finding::BareTakings(_)
+                    | Finding::Rooted(_)
             )
         };
         if !self.rows.pairs.contains_key(&account) && !findings.iter().any(tells_total) {
-            return;
+            return None;
         }
-        let mut pair = self.pair(account);
+        let (mut pair, mut behind) = (self.pair(account), None);
         let (waiting, epoch) = (std::mem::take(&mut pair.over_cap), pair.epoch);
         let start = pair.newest.saturating_sub(waiting);
         self.credit(account, &mut pair, start, waiting, epoch);
@@ -99,8 +106,19 @@ impl Transaction<'_> {
                     (pair.newest, pair.is_final) = (pair.newest.max(total), true);
                 }
                 _ if pair.is_final => {}
+                Finding::Receipt(ref proof) if self.missed_figure(&pair, proof).is_some() => {
+                    behind = Some(Verdict::AskRooted(proof.clone()));
+                }
+                Finding::Rooted(ref rooted) => match self.missed_figure(&pair, &rooted.proof) {
+                    Some(figure) if !rooted.is_booked => {
+                        self.catch_up_with(&mut pair, rooted, figure)
+                    }
+                    _ => self.note_receipt(&mut pair, &rooted.proof.0, &rooted.proof.1),
+                },
+                Finding::Asked if behind.is_none() => pair.run = self.context.run,
                 Finding::Receipt(ref proof) => self.note_receipt(&mut pair, &proof.0, &proof.1),
                 Finding::NoReceipt
+                | Finding::Asked
                 | Finding::HighestTotal(_)
                 | Finding::UnknownAccounts
                 | Finding::Unanchored
@@ -118,6 +136,7 @@ impl Transaction<'_> {
         });
         pair.gaps.shrink_to_fit();
         self.set_pair(account, pair);
+        behind
     }
 
     fn note_receipt(&mut self, pair: &mut Pair, voucher: &Voucher, receipt: &Receipt) {
@@ -167,7 +186,13 @@ impl Transaction<'_> {
     }
 
     /// Closes the gaps and the attempts within `(from, to]`, and returns how much of it was in gaps.
-    fn explain(&mut self, account: AccountId, pair: &mut Pair, from: Amount, to: Amount) -> Amount {
+    pub(super) fn explain(
+        &mut self,
+        account: AccountId,
+        pair: &mut Pair,
+        from: Amount,
+        to: Amount,
+    ) -> Amount {
         let lowest = |rows: &Rows| rows.attempts_within(account, from, to).next();
         while let Some((key, _)) = lowest(self.rows) {
             self.set_attempt(key, None);

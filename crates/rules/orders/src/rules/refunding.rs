@@ -19,7 +19,7 @@ impl Transaction<'_> {
         if !self.can_start(id) {
             return Verdict::Expired;
         }
-        // Credit that was converted or restored has no pair's row, and a frozen hub gives none.
+        // Credit that was converted or repaired has no pair's row, and a frozen hub gives none.
         if take.payment == Payment::Frozen
             && self.rows.free_credit() > Amount::ZERO
             && self.pair(take.order.voucher.account).signature.is_none()
@@ -145,7 +145,12 @@ impl Transaction<'_> {
         }
     }
 
-    fn note_paid_elsewhere(&mut self, account: AccountId, amount: Amount, debit: Amount) {
+    pub(super) fn note_paid_elsewhere(
+        &mut self,
+        account: AccountId,
+        amount: Amount,
+        debit: Amount,
+    ) {
         if debit > Amount::ZERO {
             self.rows.balance.unspent -= debit;
             self.record_refund((account, self.context.now_ms), signed(debit), 1);
@@ -200,7 +205,7 @@ impl Transaction<'_> {
     }
 
     /// The row, in order to change it.
-    fn refunds(&mut self) -> &mut Refunds {
+    pub(super) fn refunds(&mut self) -> &mut Refunds {
         self.changed.refunds = true;
         let row = self.rows.refunds.get_or_insert_default();
         row.version += 1;

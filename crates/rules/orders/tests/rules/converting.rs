@@ -19,7 +19,12 @@ fn the_attempts_that_a_total_has_reached_get_only_what_was_not_taken_and_only_on
         let [_, _, above] = [70, 70, 120].map(|total| store.attempt(total));
         let finding = found(&store, 100, taken);
         let (findings, allowance) = (vec![finding.clone()], Allowance::default());
-        let room = store.rows.ample_room(&Command::Learn { account: ACCOUNT, findings, allowance });
+        let room = store.rows.ample_room(&Command::Learn {
+            account: ACCOUNT,
+            findings,
+            allowance,
+            figure_key: Default::default(),
+        });
         assert_eq!(store.learn([finding.clone()]), credited);
         assert!(room.0 >= credited);
         assert_eq!(store.learn([finding]), 0);

@@ -1,6 +1,7 @@
 //! The rules, one case at a time. The simulation's story `orders` runs them against real hubs.
 
 mod buying;
+mod catching_up;
 mod converting;
 mod counting;
 mod delivery;

@@ -94,6 +94,7 @@ fn no_payer_fills_its_hub_and_no_hub_fills_another() {
             let context = Context {
                 now_ms: store.now_ms,
                 instance: InstanceId(0),
+                run: 0,
                 is_alive: &|_| true,
                 taken: Amount::ZERO,
                 hub_attempts: table.attempts_at(account.hub),

@@ -16,6 +16,9 @@ pub struct Store {
     pub limit: u64,
     /// The only instance that is alive.
     pub instance: u64,
+    /// In run 0, every pair counts as asked about.
+    pub run: u64,
+    pub figure_key: FigureKey,
     pub evidence: usize,
     pub hub_attempts: usize,
     pub calls_sold: i32,
@@ -32,6 +35,8 @@ impl Store {
             now_ms: START_MS,
             limit: 1 << 50,
             instance: 0,
+            run: 0,
+            figure_key: FigureKey::new(&key()),
             hub_attempts: 0,
             evidence,
             calls_sold,
@@ -47,6 +52,7 @@ impl Store {
             let context = Context {
                 now_ms,
                 instance,
+                run: self.run,
                 is_alive: &|_| false,
                 taken,
                 hub_attempts: self.hub_attempts,
@@ -91,6 +97,7 @@ impl Store {
             is_signer_known: true,
             findings: Vec::new(),
             allowance: self.allowance(),
+            figure_key: self.figure_key,
         }
     }
 
@@ -147,8 +154,9 @@ impl Store {
     }
 
     pub fn learn(&mut self, findings: impl Into<Vec<Finding>>) -> u64 {
-        let (findings, allowance) = (findings.into(), self.allowance());
-        self.run(Command::Learn { account: ACCOUNT, findings, allowance }).received.0
+        let (findings, allowance, figure_key) =
+            (findings.into(), self.allowance(), self.figure_key);
+        self.run(Command::Learn { account: ACCOUNT, findings, allowance, figure_key }).received.0
     }
 
     pub fn credit(&self) -> u64 {

@@ -38,6 +38,7 @@ pub fn run(input: &[u8]) -> u64 {
         let context = Context {
             now_ms: world.now_ms,
             instance,
+            run: 0,
             is_alive: &|_| are_alive,
             taken,
             hub_attempts: 0,
@@ -98,6 +99,7 @@ impl World {
             5 => Command::BreakOff { call, released: self.amount() },
             6 => Command::TakeBack { call },
             7..=9 => Command::Learn {
+                figure_key: Default::default(),
                 account: ACCOUNT,
                 findings: self.findings(),
                 allowance: self.allowance(),
@@ -134,6 +136,7 @@ impl World {
             token,
             payment,
             is_signer_known: true,
+            figure_key: Default::default(),
             findings: self.findings(),
             allowance: self.allowance(),
         }

@@ -132,7 +132,9 @@ impl Instances {
             }
             _ => {
                 let until = world.now() + self.dice.roll(10..=2000);
-                self.seller.stores[index / INSTANCES_PER_STORE].lock().down_until = until;
+                let mut database = self.seller.stores[index / INSTANCES_PER_STORE].lock();
+                database.down_until = until;
+                database.run += u64::from(self.seller.stores.len() == 1);
                 "StoreDown"
             }
         }

@@ -10,7 +10,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use meterline_orders::{
-    AttemptKey, CallId, Command, Context, Effects, Finding, InstanceId, Payment, Reply, Rows,
+    AttemptKey, CallId, Command, Context, Effects, Finding, InstanceId, Item, Payment, Reply, Rows,
     State, Survey, Table,
 };
 use meterline_payments::{Store, Unavailable};
@@ -30,6 +30,8 @@ pub struct Database {
     pub replayed: Table,
     pub books: BTreeMap<PublicKey, Books>,
     pub down_until: Millis,
+    /// Two stores stay in run 0, in which every pair counts as asked about, so neither catches up.
+    pub run: u64,
     answers: BTreeMap<(PublicKey, CallId), Bytes>,
     leases: BTreeMap<InstanceId, u64>,
     lapsed: BTreeSet<InstanceId>,
@@ -71,7 +73,7 @@ impl Database {
         let taken = self.books.values().map(|books| books.received).sum();
         let is_alive = &|id| self.leases.get(&id) > Some(&now_ms);
         let hub_attempts = self.table.attempts_at(HUB);
-        let context = Context { now_ms, instance, is_alive, taken, hub_attempts };
+        let context = Context { now_ms, instance, run: self.run, is_alive, taken, hub_attempts };
         let in_part = named_rows(self.table.get(signer), command).run(PROVIDER, command, &context);
         let limit = command.hub().unwrap_or_default().1.limit;
         let mut rows = named_rows(self.table.get(signer), command);
@@ -89,6 +91,11 @@ impl Database {
         let (reply, effects) = whole;
         if reply.received > limit.saturating_sub(taken) {
             return Err(format!("over the cap: {taken} and {} pass {limit}", reply.received));
+        }
+        if effects.sales.iter().any(|it| it.item == Item::caught_up()) {
+            return Err(format!(
+                "unpaid credit: a store that lacks nothing catches up by {command:?}"
+            ));
         }
         let new = reply.received + self.over_cap(signer) - waiting;
         self.record(signer, command, new, effects);
