@@ -120,6 +120,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [One store in PostgreSQL for all of a provider's instances](decisions/shared-store.md)
 - [A store's anchors are in its hubs' logs, and only credit without a voucher waits for them](decisions/store-anchors.md)
 - [A signer's credit travels in its attempt ids](decisions/credit-in-the-attempt-id.md)
+- [A small round of a store syncs its three files at once](decisions/a-rounds-syncs-at-once.md)
 - [One door into a provider's store](decisions/one-door.md)
 - [A fee for each open pair](decisions/fees-for-open-receipts.md)
 - [Files go to format 12 and databases to 3, and no earlier release shares them](decisions/formats-12-and-3.md)

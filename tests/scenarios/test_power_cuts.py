@@ -7,10 +7,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
+from itertools import count
 
 from callers import ORIGIN, Facilitator, Signer, signer_for, told
-from disks import Disk
-from fleet import PRICE, require, within
+from disks import Disk, slow_syncs
+from fleet import PRICE, require, until, within
+from meterline import new_call_id
 
 
 def test_a_payment_succeeds_once(fleet, trigger):
@@ -89,3 +91,41 @@ def test_a_payment_buys_one_answer(fleet, trigger):
         fleet.gate()
         answers = [first[0], *(fleet.buy(gate, it)[0] for it in (payment, signer.header(2 * PRICE)))]
         assert answers.count(200) == 1, f"one payment got {answers}, and was charged {fleet.spent() - PRICE}"
+
+
+def test_cuts_in_the_middle_of_rounds_lose_no_answered_call_and_run_none_twice(fleet):
+    """Syncs take 2 ms, so the power mostly fails while the log, the mark and the witness are being synced."""
+    fleet.launch()
+    environment, delay_ms = slow_syncs(fleet)
+    delay_ms.write_text("2")
+    totals, answered, worked = count(PRICE, PRICE), [], []
+    fleet.start_api().on_work = lambda: worked.append(True)
+    fleet.api.handle_error = lambda *_: None
+
+    def buy_until_the_cut():
+        while True:
+            call = new_call_id()
+            try:
+                if fleet.buy(gate, signer.header(next(totals), call=call, seq=1))[0] == 200:
+                    answered.append(call)
+            except (OSError, HTTPException):
+                return call
+
+    with Disk(fleet, "gate") as disk, ThreadPoolExecutor() as threads:
+        signer, calls = signer_for(fleet, gate := fleet.gate(env=environment)), set()
+        for _ in range(5):
+            callers = [threads.submit(buy_until_the_cut) for _ in range(2)]
+            least = len(answered) + 20
+            until("some calls", lambda least=least: len(answered) >= least)
+            disk.crash(True)
+            unanswered = [it.result() for it in callers]
+            fleet.gate(env=environment)
+            before = len(worked)
+            for call in answered[-4:]:
+                fleet.buy(gate, signer.header(0, call=call, seq=2))
+            assert len(worked) == before, "an answered call ran again"
+            calls.update(unanswered)
+        assert within(60, lambda: fleet.received() == int(fleet.spent()))
+        sold = fleet.json(f"sales --key shop.key --receipts {fleet.store()}")["sold"]
+        assert len(answered) <= sum(int(it["charged"]) for it in sold) // PRICE <= len(worked)
+        assert len(worked) <= len(answered) + len(calls)

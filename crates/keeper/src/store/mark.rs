@@ -5,7 +5,7 @@
 //! tear commits that were never synced. It also reveals a database that was deleted, or replaced
 //! by an older copy.
 //!
-//! The same file carries the lock that keeps compaction away from readers.
+//! The same file has the [tails](super::tail), and carries the lock that keeps compaction away from readers.
 
 use std::{
     fs::File,

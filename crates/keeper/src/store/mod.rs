@@ -37,6 +37,7 @@ mod run;
 mod shards;
 mod state;
 mod syncer;
+mod tail;
 mod tally;
 mod witness;
 mod writer;
@@ -443,9 +444,13 @@ fn open_checked(
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;
+    if let Some(base) = tail::complete(&mut db, owner, &mark.file)? {
+        mark::check(base.commits, Head::load(&db)?.commits)?;
+    }
     let mut witness = Witness::default();
     if old_copy != OldCopy::Ignore {
         witness = Witness::open(file, owner, || Ok(Head::load(&db)?.log_end))?;
+        witness = witness.complete(&mut db, owner)?;
         if position::Successor::of(&db, owner)?.is_some() {
             witness = witness.while_migrating();
         }

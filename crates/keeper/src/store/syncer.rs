@@ -1,5 +1,5 @@
 //! Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a
-//! commit, and then raises the mark and the witness.
+//! commit, and then raises the mark and the witness. A round with a [tail] syncs all three at once.
 //!
 //! Rounds of that follow each other. While they are slow they overlap, so that no caller first sits out
 //! another's round. Each covers all earlier commits, so they may end in any order.
@@ -18,6 +18,7 @@ use super::{
     Shared,
     db::{self, Result},
     mark::Mark,
+    tail::{self, Place, Tail},
     writer::Done,
 };
 
@@ -34,6 +35,7 @@ const FIRST_SPACING: Duration = Duration::from_millis(3000 / LANES as u64);
 pub struct Unsynced {
     pub commits: u64,
     pub log_end: u64,
+    pub tail: Option<Tail>,
     /// If not, its commands changed nothing, and wait only for the commits that they read.
     pub needs_sync: bool,
     /// Whether a payer waits for it.
@@ -68,6 +70,19 @@ struct Lane {
     marked: Arc<Mutex<u64>>,
 }
 
+/// A thread that syncs one file beside its lane's.
+struct Helper<T> {
+    jobs: mpsc::Sender<T>,
+    results: mpsc::Receiver<io::Result<()>>,
+}
+
+/// The first lane's tails. Only a round that begins where its last one ended may have one.
+struct Tails {
+    synced: Option<u64>,
+    turn: u64,
+    marker: Helper<()>,
+}
+
 pub fn start(shared: &Arc<Shared>, file: &Path, commits: mpsc::Receiver<Unsynced>) -> Result<()> {
     let marked = Arc::<Mutex<u64>>::default();
     let open = |number| {
@@ -89,7 +104,7 @@ impl Syncer {
     fn add_lane(self: &Arc<Self>, shared: &Arc<Shared>) -> Result<()> {
         let (Some(lane), syncer) = (self.unused.lock().pop(), self.clone()) else { return Ok(()) };
         shared.spawn("store-sync", move |shared| {
-            let ended = syncer.run(shared, &lane);
+            let ended = syncer.run(shared, &lane.into());
             syncer.state.lock().is_closed = true;
             syncer.news.notify_all();
             ended
@@ -109,16 +124,13 @@ impl Syncer {
         !state.is_closed
     }
 
-    fn run(self: &Arc<Self>, shared: &Arc<Shared>, lane: &Lane) -> Result<()> {
-        let (to_witness, requests) = mpsc::channel();
-        let (to_syncer, witnessed) = mpsc::channel();
-        shared.spawn("store-witness", move |shared| {
-            let _ = requests.iter().try_for_each(|end| to_syncer.send(shared.witness.record(end)));
-            Ok(())
-        })?;
+    fn run(self: &Arc<Self>, shared: &Arc<Shared>, lane: &Arc<Lane>) -> Result<()> {
+        let witness = Helper::start(shared, "store-witness", |it, end| it.witness.record(end))?;
+        let is_first_lane = lane.number == LANES - 1;
+        let mut tails = is_first_lane.then(|| Tails::new(shared, lane.clone())).transpose()?;
         let mut has_spare = false;
         // The first lane to start takes every round while they are quick.
-        while lane.number == LANES - 1 || self.await_slowness() {
+        while is_first_lane || self.await_slowness() {
             let turn = self.commits.lock();
             let Some(mut unsynced) = self.gather(&turn) else { break };
             let began = Instant::now();
@@ -137,20 +149,30 @@ impl Syncer {
             if !std::mem::replace(&mut has_spare, true) {
                 self.add_lane(shared)?;
             }
+            let base = tails.as_mut().and_then(|it| it.write(shared, lane, &unsynced));
+            let marker = tails.as_ref().filter(|_| base.is_some()).map(|it| &it.marker);
+            let is_witness_due = shared.witness.is_behind(unsynced.log_end);
+            // The files may be on different disks, and no sync waits for another that it need not.
+            let sync_witness = |end| is_witness_due.then(|| witness.begin(end));
+            if let Some((base, marker)) = base.zip(marker) {
+                sync_witness(base.log_end);
+                marker.begin(());
+            }
             lane.wal.sync_data()?;
             lane.raise_mark(unsynced.commits)?;
             // The log alone outlasts a power cut. The rest guards what is confirmed against damage.
             if began.elapsed() >= SLOW_ROUND {
                 unsynced.replies.iter_mut().for_each(Done::send_interim);
             }
-            // The two may be on different disks, and neither waits for the other.
-            let is_witness_due = shared.witness.is_behind(unsynced.log_end);
-            if is_witness_due {
-                let _ = to_witness.send(unsynced.log_end);
+            if let Some(marker) = marker {
+                shared.witness.raise(unsynced.log_end)?;
+                marker.wait()?;
+            } else {
+                sync_witness(unsynced.log_end);
+                lane.mark.file.sync_data()?;
             }
-            lane.mark.file.sync_data()?;
             if is_witness_due {
-                witnessed.recv().map_err(io::Error::other)??;
+                witness.wait()?;
             }
             shared.syncing_since.lock()[lane.number] = None;
             let mut state = self.state.lock();
@@ -183,9 +205,50 @@ impl Syncer {
                 return Some(unsynced);
             };
             (unsynced.commits, unsynced.log_end) = (later.commits, later.log_end);
+            unsynced.tail = unsynced.tail.zip(later.tail).and_then(|(it, later)| it.join(later));
             unsynced.is_urgent |= later.is_urgent;
             unsynced.replies.extend(later.replies);
         }
+    }
+}
+
+impl<T: Send + 'static> Helper<T> {
+    fn start(
+        shared: &Arc<Shared>,
+        name: &str,
+        sync: impl Fn(&Shared, T) -> io::Result<()> + Send + 'static,
+    ) -> Result<Self> {
+        let ((jobs, begun), (done, results)) = (mpsc::channel(), mpsc::channel());
+        shared.spawn(name, move |shared| {
+            let _ = begun.iter().try_for_each(|job| done.send(sync(shared, job)));
+            Ok(())
+        })?;
+        Ok(Self { jobs, results })
+    }
+
+    fn begin(&self, job: T) {
+        let _ = self.jobs.send(job);
+    }
+
+    fn wait(&self) -> io::Result<()> {
+        self.results.recv().map_err(io::Error::other)?
+    }
+}
+
+impl Tails {
+    fn new(shared: &Arc<Shared>, lane: Arc<Lane>) -> Result<Self> {
+        let marker = Helper::start(shared, "store-mark", move |_, ()| lane.mark.file.sync_data())?;
+        Ok(Self { synced: None, turn: 0, marker })
+    }
+
+    /// Returns the tail's base, if the round has one. A disk that has no room for it does without.
+    fn write(&mut self, shared: &Shared, lane: &Lane, round: &Unsynced) -> Option<Place> {
+        let synced = self.synced.replace(round.commits);
+        let tail = round.tail.as_ref().filter(|it| Some(it.base.commits) == synced)?;
+        let sealed = tail.seal()?;
+        self.turn += 1;
+        tail::write(&lane.mark.file, self.turn, &sealed).ok()?;
+        shared.witness.write_tail(self.turn, &sealed).ok().map(|()| tail.base)
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! The [mark](super::mark) is in the store's folder, so an old copy of that folder has an old mark
 //! and looks sound. The witness is outside it, and is found by the store's name. It is written after
-//! each sync of the log, so no crash can leave the store behind it, and is synced before any payment
-//! is confirmed.
+//! each sync of the log, so no crash can leave the store behind it. It is synced before any payment
+//! is confirmed, or else a [tail](super::tail) is.
 //!
 //! A store has a witness from before it exists. So one without any has come from another machine,
 //! and may be an old copy. It is refused until all hubs vouch for it, or its provider
@@ -20,8 +20,12 @@ use std::{
 
 use meterline_host::memory::Witnessed;
 use parking_lot::Mutex;
+use rusqlite::Connection;
 
-use super::db::{Fault, Owner, Result};
+use super::{
+    db::{Fault, Head, Owner, Result, Singleton},
+    tail,
+};
 
 pub const UNKNOWN: &str = "it may be an old copy, since this user has no record of it in this machine's \
     /dev/shm or /var/tmp. Run this as its gateway's user, and in that gateway's container. A gateway \
@@ -47,7 +51,7 @@ enum Doubt {
     Unknown,
     Migrating,
     Replaced,
-    Behind { witnessed: u64, found: u64 },
+    Behind { unit: &'static str, witnessed: u64, found: u64 },
 }
 
 impl Default for Witness {
@@ -82,12 +86,23 @@ impl Witness {
         let doubt = match witnessed {
             _ if in_use.read() > Some(restored) => Doubt::Replaced,
             None => Doubt::Unknown,
-            Some(witnessed) if found < witnessed => Doubt::Behind { witnessed, found },
+            Some(witnessed) if found < witnessed => {
+                Doubt::Behind { unit: "records of its log", witnessed, found }
+            }
             Some(witnessed) => {
                 log_end.fill(witnessed);
                 return Ok(Self { log_end, in_use, restored, ..Self::default() });
             }
         };
+        Ok(Self { doubt: Some(doubt), ..Self::default() })
+    }
+
+    /// Gives the store the last round, if it lacks only that.
+    pub fn complete(self, db: &mut Connection, owner: Owner) -> Result<Self> {
+        let Some(file) = self.log_end.lasting() else { return Ok(self) };
+        let Some(base) = tail::complete(db, owner, file)? else { return Ok(self) };
+        let (witnessed, found) = (base.commits, Head::load(db)?.commits);
+        let doubt = Doubt::Behind { unit: "of its commits", witnessed, found };
         Ok(Self { doubt: Some(doubt), ..Self::default() })
     }
 
@@ -119,9 +134,9 @@ impl Witness {
             Some(Doubt::Replaced) => {
                 old_copy("a later copy has taken payments on this machine since")
             }
-            Some(Doubt::Behind { witnessed, found }) => old_copy(&format!(
-                "this machine has synced {witnessed} records of its log, and it has {found}"
-            )),
+            Some(Doubt::Behind { unit, witnessed, found }) => {
+                old_copy(&format!("this machine has synced {witnessed} {unit}, and it has {found}"))
+            }
         })
     }
 
@@ -133,6 +148,17 @@ impl Witness {
     /// A record that could not be saved would let an old copy pass, so that ends the store.
     pub fn record(&self, log_end: u64) -> io::Result<()> {
         self.save(&self.log_end, log_end).map(|()| _ = self.recorded.fetch_max(log_end, Relaxed))
+    }
+
+    /// It is durable after the next [`Self::record`].
+    pub fn write_tail(&self, turn: u64, sealed: &[u8]) -> io::Result<()> {
+        self.log_end.lasting().map_or(Ok(()), |file| tail::write(file, turn, sealed))
+    }
+
+    /// As [`Self::record`] with no sync, for records that a synced tail has.
+    pub fn raise(&self, log_end: u64) -> io::Result<()> {
+        let _turn = self.raising.lock();
+        self.log_end.raise(log_end).map_err(not_saved)
     }
 
     /// Whether there are earlier generations, and this process has yet to make them old.
@@ -149,10 +175,12 @@ impl Witness {
         let turn = self.raising.lock();
         let raised = number.raise(value);
         drop(turn);
-        raised.and_then(|()| number.sync()).map_err(|error| {
-            io::Error::other(format!("its record in /dev/shm or /var/tmp was not saved: {error}"))
-        })
+        raised.and_then(|()| number.sync()).map_err(not_saved)
     }
+}
+
+fn not_saved(error: io::Error) -> io::Error {
+    io::Error::other(format!("its record in /dev/shm or /var/tmp was not saved: {error}"))
 }
 
 pub fn old_copy(why: &str) -> Fault {

@@ -25,12 +25,15 @@ use super::{
     retries,
     run::{Payment, Run},
     syncer::Unsynced,
+    tail::{Place, Tail},
 };
 use crate::{exposure::Takings, sales::Day};
 
-/// The least time from one commit to the next. A commit writes a few pages besides its changes,
-/// so under load it pays to let changes gather. A change that finds the writer idle never waits.
+/// The least time from one commit to the next, on average. A commit writes a few pages besides its
+/// changes, so under load it pays to let changes gather.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(1);
+/// A writer that was idle may be this far ahead of that pace, so that a lone call never waits for it.
+const HEAD_START: Duration = Duration::from_millis(3);
 /// A commit and its syncs cost far more CPU than a command, so one that had many is followed by
 /// this much time for each, up to the bound. See `journal/decisions/store-speed.md`.
 const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(60);
@@ -166,7 +169,7 @@ pub struct Commit<'a> {
 pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
     // These change places with those that callers fill, so that both keep their memory.
     let (mut jobs, mut outputs) = (Jobs::default(), Vec::new());
-    let mut takes_payments = false;
+    let (mut takes_payments, mut due) = (false, Instant::now());
     let cores = thread::available_parallelism().map_or(1, |it| it.get() as u32);
     let longest = MAX_COMMIT_INTERVAL + MAX_COMMIT_INTERVAL / cores;
     while take_jobs(shared, &mut jobs) {
@@ -189,7 +192,8 @@ pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
         let interval = INTERVAL_PER_COMMAND * commands.max((running / CALLS_PER_COMMAND) as u32);
         let interval = interval.clamp(COMMIT_INTERVAL, longest);
         if has_changes {
-            thread::sleep(interval.saturating_sub(began.elapsed()));
+            due = due.max(began) + interval;
+            thread::sleep(due.saturating_duration_since(Instant::now() + HEAD_START));
         }
     }
     Ok(())
@@ -213,6 +217,8 @@ fn commit(
     let mut db = shared.writer.lock();
     let db = db::begin(&mut db)?;
     let (mut head, now_ms) = (Head::load(&db)?, Os.unix_ms());
+    let (base, hubs, has_deposits) =
+        (Place::from(&head), head.takings.len(), !jobs.deposits.is_empty());
     if let Some(seller) = shared.seller.get()
         && let Err(conflict) =
             seller.shards.collect(&mut jobs.requests, &head.takings, now_ms, outputs)
@@ -237,8 +243,14 @@ fn commit(
     }
     let verdicts = commit.deposit(&mut jobs.deposits)?;
     let Commit { batch, receipts, mut replies, has_changes, is_urgent, .. } = commit;
+    // Deposits and new hubs have rows outside the log. Only the one seller may use the tails' slots.
+    let is_only_logged =
+        !has_deposits && head.takings.len() == hubs && shared.seller.get().is_some();
+    let mut copy = None;
     if has_changes {
-        append(&db, &mut head, &Batch { runs: Run::pack(&receipts), ..batch })?;
+        let record = borsh::to_vec(&Batch { runs: Run::pack(&receipts), ..batch })?;
+        copy = (is_only_logged && Tail::has_room_for(&record)).then(|| record.clone());
+        append_bytes(&db, &mut head, record)?;
         db::finish(db, &mut head)?;
     }
     if shared.syncs_receipts {
@@ -246,12 +258,17 @@ fn commit(
     } else {
         verdicts.send();
     }
-    let (Head { commits, log_end, .. }, needs_sync) = (head, has_changes || is_sync_asked);
-    Ok(Ok((Unsynced { commits, log_end, needs_sync, is_urgent, replies }, has_changes)))
+    let (commits, log_end, needs_sync) = (head.commits, head.log_end, has_changes || is_sync_asked);
+    let tail = (copy.is_some() || !has_changes).then(|| Tail::new(shared.owner, base, copy, head));
+    Ok(Ok((Unsynced { commits, log_end, tail, needs_sync, is_urgent, replies }, has_changes)))
 }
 
 pub fn append(db: &Connection, head: &mut Head, batch: &Batch) -> Result<()> {
-    head.log_bytes += db::put(db, Table::Log, head.log_end, batch)?;
+    append_bytes(db, head, borsh::to_vec(batch)?)
+}
+
+fn append_bytes(db: &Connection, head: &mut Head, record: Vec<u8>) -> Result<()> {
+    head.log_bytes += db::put_bytes(db, Table::Log, head.log_end, record)?;
     head.log_end += 1;
     Ok(())
 }

@@ -4,6 +4,7 @@ mod conflict;
 mod failed_sync;
 mod power;
 mod slow_syncs;
+mod tails;
 mod traffic;
 
 use std::{collections::BTreeMap, fs, path::Path, time::Duration};

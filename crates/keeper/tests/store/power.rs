@@ -14,6 +14,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
     FILES, contents, failed_sync, lay_out, open_to_sell, payers, play, read_files, slow_syncs,
+    tails,
 };
 
 const SECTOR: usize = 512;
@@ -66,6 +67,7 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
         disk.sync(file);
     }
     slow_syncs::sync(&path);
+    tails::sync(&path);
     failed_sync::sync(&path)
 }
 
@@ -78,22 +80,31 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 
 #[tokio::test]
 async fn a_power_cut_loses_nothing_that_was_synced_and_is_not_taken_for_damage() {
+    // The large rounds include several compactions, and a restart of the write-ahead log.
+    cut_the_power(400, 300, 5).await;
+    // The small ones have tails.
+    cut_the_power(2, 60, 1).await;
+}
+
+async fn cut_the_power(count: u32, rounds: u32, confirmed_every: u32) {
     let temporary = tempfile::tempdir().unwrap();
     let folder = temporary.path().canonicalize().unwrap();
     let store = open_to_sell(&folder).await;
-    let payers = payers(400);
+    let payers = payers(count);
     store.synced().await.unwrap();
     let synced = read_files(&folder);
+    CONFIRMED.store(0, SeqCst);
     *DISK.lock() =
         Some(Disk { folder, synced, random: StdRng::seed_from_u64(1), cuts: Vec::new() });
 
-    // These rounds include several compactions, and a restart of the write-ahead log.
-    for round in 1..=300 {
+    for round in 1..=rounds {
         let (_, compacted) = tokio::join!(play(&store, &payers, round), store.compact_if_due());
         compacted.unwrap();
         if round % 5 == 0 {
             store.synced().await.unwrap();
-            CONFIRMED.store(u64::from(round) * 400, SeqCst);
+        }
+        if round % confirmed_every == 0 {
+            CONFIRMED.store(u64::from(round * count), SeqCst);
         }
         if round % 30 == 0 {
             DISK.lock().as_mut().unwrap().cut();
@@ -105,8 +116,8 @@ async fn a_power_cut_loses_nothing_that_was_synced_and_is_not_taken_for_damage()
         let store = open_to_sell(folder.path()).await;
         let found = contents(&store).await.unwrap().payments();
         assert!(found >= confirmed, "{found} of {confirmed}");
-        play(&store, &payers, 301).await;
+        play(&store, &payers, rounds + 1).await;
         store.compact_if_due().await.unwrap();
-        assert_eq!(contents(&store).await.unwrap().payments(), found + 400);
+        assert_eq!(contents(&store).await.unwrap().payments(), found + u64::from(count));
     }
 }

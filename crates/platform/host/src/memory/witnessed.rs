@@ -36,9 +36,14 @@ impl Witnessed {
         lower.try_for_each(|file| write(file, number))
     }
 
-    /// The file on the disk is the last one. Syncing the one in memory would do nothing.
+    /// Syncing the file in memory would do nothing.
     pub fn sync(&self) -> io::Result<()> {
-        self.0.last().map_or(Ok(()), Record::sync_data)
+        self.lasting().map_or(Ok(()), Record::sync_data)
+    }
+
+    /// The file on the disk, or else the other. All but its first 16 bytes are the caller's.
+    pub fn lasting(&self) -> Option<&Record> {
+        self.0.last()
     }
 }
 

@@ -1,0 +1,40 @@
+# A small round of a store syncs its three files at once
+
+**The problem.** A paid call waits for its store three times: for its attempt, its receipt and its charge. Each wait was the log's sync, and then those of the mark and the witness, which must never be ahead of the log. With the hub's, that made seven syncs in a row.
+
+## The options
+
+| Option | The store's syncs in a row | Why not, or why |
+|---|---|---|
+| Confirm after the log's sync, and sync the two guards behind it | 3 | If the power fails within that sync, damage to the last round, or a copy that lacks it, goes unnoticed. It is five lines, and narrows a promise. |
+| Write into the guards how far the log is about to reach | 3 | A power cut then leaves the same bytes as such damage. The store would have to stop after most power cuts, or never. |
+| Skip the guards only for the attempt, as slow disks do | 5 | Too little. |
+| Copy the write-ahead log's new pages into the guards | 3 | A commit has three pages or more, and a repair would have to write SQLite's own file. |
+| **Copy the round's records into the guards** | 3 | Chosen. A store that lacks the round is completed from either copy, so the two cases need not be told apart. |
+| Also start the work while its receipt is being synced | 2 | [Not built](#not-built). |
+| Also send the voucher while its attempt is being synced | 1 | A power cut would lose a voucher that a slow replica may still accept. |
+
+A *tail* is those records and the head after them, with a checksum. Each guard has two slots of 8 KiB, since a round must not overwrite the tail of the one before, whose number is not on the disk yet.
+
+A round goes the old way, in two steps, in these cases:
+
+- Its records do not fit, which is from about ten calls on.
+- It has a commit that changes more than the log. An anchor's does, once a second, and before each sale from credit alone.
+- It is a spare lane's, on a very slow disk, or is not the seller's.
+- The disk has no room for the tail.
+
+**A tail has no answers.** The witness is in `/var/tmp`, and an API's answers must not leave the store's folder. So a power cut can now leave a charge whose answer is gone, where it left a call that was interrupted. No byte of that answer's end had left, and both are free to a payer that retries or gives the call up.
+
+**The writer's pace** was at least 1 ms from each commit to the next, which a lone call's four commits met. A trial had dropped the pace for small commits, and lost 10% of the highest rate. The pace is now an average, with a head start of 3 ms, so a busy store commits as often as before.
+
+## Measured
+
+MEASURED
+
+## Not built
+
+Starting the work on the receipt would save one more sync of the four. The attempt would have to claim its call, so that no retry runs it again after a power cut. That has three costs.
+
+- After a power cut, every call that was waiting for its hub would be closed and fail, where its retry now runs it. To spare those that were only killed, the store must tell a reboot from a restart.
+- An attempt does not say whether its order starts work, settles or tops up, so it needs a new field.
+- Each of the gateway's ways of answering would need its own wait before its first byte. A wait in one place, at the API's head, gains nothing with a quick API.
