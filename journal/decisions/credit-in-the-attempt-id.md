@@ -23,6 +23,9 @@ It costs one question for each pair after each start. A model of one signer held
 | A signer with no row catches up | Not if the database's own takings have that receipt | Four scenarios of damaged rows found it: the payer came back, caught up, and `repair-store` then gave the lost credit a second time. |
 | Every first order asks | Only a higher voucher or an inquiry does | A retry that fetches a stored answer needs no hub, and must not wait for one. |
 
+The first build stayed out of the product for a while, since its last form had never run. Its scenarios had found the fourth row, and that a restored backup's credit needs a date. Eight of them now expect one call more, which is the one that the last voucher bought.
+Five scenarios of mixed stores needed a gateway that sends a voucher without asking, as earlier releases did. They now leave one running beside `accept`.
+
 ## Who can make a figure
 
 The design gave the hash no key, so that a provider could lose its hot key with its disk. But a hub or a relay can put any id on a voucher, and so can a payer whose provider takes a bare voucher's id from it. A later store would then give that payer all that it had ever paid, as credit.
