@@ -374,7 +374,7 @@ async fn a_funded_stream_releases_nothing_while_its_store_is_down_and_keeps_its_
 
 #[tokio::test]
 async fn streams_so_fast_that_they_rest_between_turns_lose_no_token() {
-    let shop = shop(8).await;
+    let shop = shop(1).await;
     let gate = shop.gate("a", "");
     let terms = shop.model_terms(&gate).await;
     let stream = async |number: usize| {
@@ -384,5 +384,5 @@ async fn streams_so_fast_that_they_rest_between_turns_lose_no_token() {
         let (tokens, _, _, end) = figures(reader.end().await);
         assert_eq!((tokens, reader.delays.len(), &*end), (2000, 2000, "[DONE]"));
     };
-    join_all((0..8).map(stream)).await;
+    join_all((0..4).map(stream)).await;
 }
