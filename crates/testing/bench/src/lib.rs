@@ -60,7 +60,7 @@ pub struct Options {
     /// Multiplies every rate.
     #[arg(long, default_value_t = 1.0, value_name = "X")]
     pub scale: f64,
-    /// Search, from --scale, for the highest scale at which p99 stays within 20 ms.
+    /// Search, from --scale, for the highest scale at which the rate holds.
     #[arg(long)]
     pub find_limit: bool,
     /// Also write the report to this file, with a figure for every second.

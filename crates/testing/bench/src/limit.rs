@@ -1,4 +1,4 @@
-//! `--find-limit`: the highest scale at which p99 stays within 20 ms.
+//! `--find-limit`: the highest scale at which the rate holds.
 //!
 //! It is a bisection with short probes, each on a fresh fleet. The answer is then confirmed by full
 //! runs, with settlement and every check. If those do not hold, a lower scale is tried.
@@ -28,7 +28,7 @@ trait Trial {
 
 impl Trial for Report {
     fn holds(&self) -> bool {
-        Report::holds(self)
+        self.held()
     }
 
     fn has_violations(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod costs;
 mod faults;
+mod holding;
 mod seconds;
 mod text;
 
@@ -19,6 +20,7 @@ pub use self::{
 };
 use self::{
     costs::Tiers,
+    holding::{Figures, Shortfall},
     seconds::{SecondReport, median_p99},
 };
 use crate::{
@@ -31,9 +33,6 @@ use crate::{
     time::{Clock, Micros, seconds},
     workload::Workload,
 };
-
-/// The p99 that `--find-limit` keeps to.
-const LIMIT_MS: f64 = 20.0;
 
 /// All that was gathered during a run.
 pub struct Evidence<'a> {
@@ -67,6 +66,9 @@ pub struct Report {
     pub seed: u64,
     pub scale: f64,
     pub violations: Vec<Violation>,
+    /// Whether there are no `shortfalls`.
+    pub holds: bool,
+    pub shortfalls: Vec<Shortfall>,
     pub offered_per_s: f64,
     pub receipts_per_s: f64,
     pub unserved: u64,
@@ -218,6 +220,17 @@ impl Machine {
             ..Self::default()
         }
     }
+
+    fn with_noise(self, noise: Option<Noise>, harvest: &Harvest) -> Self {
+        let measured = harvest.tally.measured.start..=harvest.tally.measured.end;
+        Self {
+            stolen_cores: noise.as_ref().and_then(|noise| noise.stolen_cores(measured)),
+            sync_ms: noise.and_then(|noise| noise.syncs).map(|syncs| syncs.percentiles(0)),
+            generator_threads: harvest.threads,
+            generator_late_ms: Some(harvest.tally.lateness.percentiles(0)),
+            ..self
+        }
+    }
 }
 
 impl Report {
@@ -237,21 +250,15 @@ impl Report {
         let streams =
             streams.map(|(at, it)| (it.name.clone(), stream(workload, &tally.of_stream(at))));
         let hubs = (0..workload.hubs).map(|hub| stream(workload, &tally.of_hub(hub.into())));
-        let measured = workload.measured();
-        let stolen = |noise: &Noise| noise.stolen_cores(measured.start..=measured.end);
-        let machine = Machine {
-            stolen_cores: noise.as_ref().and_then(stolen),
-            sync_ms: noise.and_then(|noise| noise.syncs).map(|syncs| syncs.percentiles(0)),
-            generator_threads: harvest.threads,
-            generator_late_ms: Some(tally.lateness.percentiles(0)),
-            ..machine
-        };
+        let machine = machine.with_noise(noise, &harvest);
         let mut outages = faults.iter().flat_map(|fault| fault.outage_s);
         Self {
             name: workload.name.clone(),
             seed: evidence.seed,
             scale: evidence.scale,
             violations: findings.violations.into_list(),
+            holds: false,
+            shortfalls: Vec::new(),
             offered_per_s: total.due as f64 / workload.duration_s,
             receipts_per_s,
             unserved,
@@ -292,16 +299,31 @@ impl Report {
             blocks,
             seconds,
         }
+        .judged()
     }
 
-    /// Whether p99 is within the limit.
-    pub fn holds(&self) -> bool {
-        self.wait_ms.p99.is_some_and(|p99| p99 <= LIMIT_MS)
+    fn judged(self) -> Self {
+        let figures = Figures {
+            has_violations: !self.violations.is_empty(),
+            unserved: self.unserved,
+            median_p99_ms: self.median_p99_ms,
+            p99_ms: self.wait_ms.p99,
+            seals: &self.seals,
+            is_settled: self.final_claims_s.is_some(),
+            duration_s: self.duration_s,
+        };
+        let shortfalls = figures.shortfalls();
+        Self { holds: shortfalls.is_empty(), shortfalls, ..self }
+    }
+
+    /// Whether the rate held for as long as the run lasted, which may be too short to count.
+    pub fn held(&self) -> bool {
+        self.shortfalls.iter().all(|shortfall| *shortfall == Shortfall::TooShort)
     }
 
     pub fn as_try(&self, full: bool) -> Try {
         let Self { scale, receipts_per_s, wait_ms, cpu_us_per_receipt, .. } = *self;
-        let (held, generator_late_ms) = (self.holds(), self.machine.generator_late_ms);
+        let (held, generator_late_ms) = (self.held(), self.machine.generator_late_ms);
         Try { scale, full, held, receipts_per_s, wait_ms, cpu_us_per_receipt, generator_late_ms }
     }
 }

@@ -209,7 +209,11 @@ impl Report {
         let violations: u64 = self.violations.iter().map(|violation| violation.count).sum();
         writeln!(f, "receipted {}  paid {}  violations {violations}", self.receipted, self.paid)?;
         if self.search.last().is_some_and(|last| !last.held) {
-            writeln!(f, "NO LIMIT FOUND: p99 was over 20 ms even in this, the last run")?;
+            writeln!(f, "NO LIMIT FOUND: the rate did not hold even in this, the last run")?;
+        }
+        match Vec::from_iter(self.shortfalls.iter().map(ToString::to_string)).join("; ") {
+            none if none.is_empty() => writeln!(f, "holds true")?,
+            shortfalls => writeln!(f, "holds false: {shortfalls}")?,
         }
         self.write_summary(f)
     }
