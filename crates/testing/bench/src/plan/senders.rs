@@ -152,8 +152,11 @@ pub struct Share {
 /// Divides the senders among workers in proportion to their `weights`, and returns each sender's
 /// worker. The costliest sender goes to the least loaded worker, and so on down.
 pub fn assign(senders: &[Sender], weights: &[f64]) -> Vec<usize> {
-    // A busy sender batches, so its vouchers cost less each. Only the shape of this curve matters.
-    let cost = |index: usize| 1.0 + senders[index].rate + 10.0 * senders[index].rate.min(1_000.0);
+    // A frame costs as much as eight vouchers. A busy link sends one every 8 ms, or once it has 32.
+    let cost = |index: usize| {
+        let rate = senders[index].rate;
+        1.0 + rate + 8.0 * rate.min(125.0).max(rate / 32.0)
+    };
     let mut order = Vec::from_iter(0..senders.len());
     order.sort_by(|a, b| cost(*b).total_cmp(&cost(*a)));
     let mut loads = vec![0.0; weights.len()];
