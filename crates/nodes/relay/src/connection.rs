@@ -13,7 +13,7 @@ use std::{
 use futures_util::future::BoxFuture;
 use meterline_host::{
     Incoming, Stream,
-    datagram::{Accepted, Datagram, Id},
+    datagram::{Accepted, Datagram, Id, Way},
     frame, prefetch,
 };
 use meterline_listener::{Buffer, Meter};
@@ -109,16 +109,16 @@ impl Connection {
         Self { session, waker, is_answered: false, held_until: None, socket, meter, memory }
     }
 
-    pub fn prefetch_stream(&self) {
+    pub fn prefetch_stream(&self, way: Way) {
         match &self.socket.stage {
             Stage::Handshake(_) => {}
             Stage::Secured(stream) => prefetch(&**stream),
-            Stage::WithDatagrams(stream) => stream.prefetch(),
+            Stage::WithDatagrams(stream) => stream.prefetch(way),
         }
     }
 
     pub fn prefetch_for_turn(&self, keys: &Keys) {
-        self.prefetch_stream();
+        self.prefetch_stream(Way::In);
         self.meter.prefetch();
         self.session.prefetch(keys);
     }

@@ -5,7 +5,13 @@
 
 use std::{mem::take, task::Context};
 
-use meterline_host::{Incoming, datagram::Datagram, deadlines::Deadlines, prefetch, ready::Ready};
+use meterline_host::{
+    Incoming,
+    datagram::{Datagram, Way},
+    deadlines::Deadlines,
+    prefetch,
+    ready::Ready,
+};
 use meterline_listener::{Place, Runner};
 use tokio::time::Instant;
 
@@ -103,7 +109,7 @@ impl Connections {
         let mut slots = take(&mut self.answered);
         loop {
             for batch in slots.chunks(BATCH) {
-                self.each(batch).for_each(Connection::prefetch_stream);
+                self.each(batch).for_each(|connection| connection.prefetch_stream(Way::Out));
                 let mut now = Instant::now();
                 for &slot in batch {
                     let Some(connection) = &mut self.slots[slot] else { continue };

@@ -20,6 +20,12 @@ pub fn prefetch_back<T>(queue: &VecDeque<T>) {
     prefetch_bytes(last.as_ptr_range().end.addr(), size_of::<T>());
 }
 
+/// As [`prefetch`], for the room that `bytes` has beyond its length.
+#[inline]
+pub fn prefetch_room(bytes: &Vec<u8>) {
+    prefetch_bytes(bytes.as_ptr_range().end.addr(), bytes.capacity() - bytes.len());
+}
+
 #[inline]
 fn prefetch_bytes(start: usize, count: usize) {
     // An index may lie outside its slice, and `value` cannot be viewed as bytes.

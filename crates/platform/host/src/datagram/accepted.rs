@@ -12,7 +12,7 @@ use rustls::Side;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{
-    Datagram, Id, SharedSocket,
+    Datagram, Id, SharedSocket, Way,
     end::{End, MAX_WRITE},
     wire::{Head, Keys, Opened},
 };
@@ -40,8 +40,8 @@ impl Accepted {
         Self { end: End::new(stream), source, peer, untimed_to, uncounted, owes_more }
     }
 
-    pub fn prefetch(&self) {
-        self.end.prefetch();
+    pub fn prefetch(&self, way: Way) {
+        self.end.prefetch(way);
     }
 
     /// How much memory its buffers take.

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{
-    Datagram, DatagramSocket,
+    Datagram, DatagramSocket, Way,
     end::{End, MAX_WRITE},
     wire::{Head, Keys, Opened, PADDING},
 };
@@ -79,8 +79,6 @@ impl Dialled {
     }
 
     fn try_send(&mut self, bytes: &[u8], now: Instant, cx: &mut Context<'_>) -> bool {
-        prefetch(&*self.socket);
-        self.end.prefetch();
         let Some((keys, head)) = self.end.as_datagram(bytes, false) else { return false };
         send(&mut *self.socket, keys, head, bytes);
         let (offset, timeout) = (self.end.sequence.sent, self.timeout());
@@ -173,7 +171,8 @@ impl AsyncRead for Dialled {
         cx: &mut Context<'_>,
         data: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.end.prefetch();
+        prefetch(&*self.socket);
+        self.end.prefetch(Way::In);
         self.wait.iter().for_each(|wait| prefetch(&*wait.timer));
         let before = (self.end.sequence.received, self.end.sequence.unacknowledged.len());
         let polled = self.poll_receive(cx)?;
@@ -202,6 +201,8 @@ impl AsyncWrite for Dialled {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.end.prefetch(Way::Out);
+        prefetch(&*self.socket);
         ready!(self.end.poll_flush(cx))?;
         let bytes = &bytes[..bytes.len().min(MAX_WRITE)];
         let now = Instant::now();

@@ -17,10 +17,11 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{
+    Way,
     sequence::Sequence,
     wire::{Head, Keys, Piece},
 };
-use crate::{Stream, frame, prefetch, tls::consume};
+use crate::{Stream, frame, prefetch, prefetch::prefetch_room, tls::consume};
 
 /// The most new bytes in one frame of the connection, and the longest such frame.
 pub const MAX_WRITE: usize = 32 << 10;
@@ -64,11 +65,16 @@ impl End {
     }
 
     /// It guesses that the next bytes go the way that the last came.
-    pub fn prefetch(&self) {
-        prefetch(&self.readiness.may_be_readable);
+    pub fn prefetch(&self, way: Way) {
+        if let Way::In = way {
+            prefetch(&self.readiness.may_be_readable);
+        }
         match &self.keys {
             Some(keys) if self.sequence.received_by_datagram == self.sequence.received => {
-                keys.prefetch();
+                keys.prefetch(way);
+                if let Way::Out = way {
+                    prefetch_room(&self.sequence.unacknowledged);
+                }
             }
             _ => prefetch(&*self.stream),
         }

@@ -12,6 +12,7 @@
 //! A caller sends data this way only once a probe has come back. Where datagrams are blocked, nothing waits.
 
 mod accepted;
+mod cipher;
 mod dialled;
 mod end;
 mod sequence;
@@ -30,6 +31,13 @@ pub use self::{accepted::Accepted, dialled::Dialled, wire::Id};
 pub const MAX_DATAGRAM: usize = 1200;
 /// The most datagrams that are received or sent in one call.
 pub const BATCH: usize = 32;
+
+/// Whether bytes are about to be read or written.
+#[derive(Clone, Copy)]
+pub enum Way {
+    In,
+    Out,
+}
 
 #[derive(Clone)]
 #[repr(C)]

@@ -9,6 +9,8 @@ use super::wire::{MAX_DATA, Piece};
 /// The most bytes that may be unacknowledged as datagrams. It is less than TCP's first window, and
 /// all beyond it go over TCP, under its congestion control.
 const WINDOW: usize = 4 << 10;
+/// A buffer for a few vouchers or receipts is kept, so that it can be prefetched for the next.
+const KEPT_BYTES: usize = 512;
 /// The most pieces that wait for an earlier one.
 const MAX_EARLY: usize = 16;
 
@@ -34,6 +36,7 @@ impl Sequence {
     pub fn send_as_datagram(&mut self, bytes: &[u8], is_settled: bool) -> Piece {
         let offset = self.sent;
         self.sent += bytes.len() as u64;
+        self.unacknowledged.reserve_exact(bytes.len());
         self.unacknowledged.extend_from_slice(bytes);
         Piece { offset, ack: self.received, is_settled }
     }
@@ -83,7 +86,7 @@ impl Sequence {
     /// Returns whether any of the bytes were new.
     fn append(&mut self, piece: Piece, bytes: &[u8]) -> bool {
         match usize::try_from(self.sent - piece.ack).unwrap_or(usize::MAX) {
-            0 => self.unacknowledged = Vec::new(),
+            0 if self.unacknowledged.capacity() > KEPT_BYTES => self.unacknowledged = Vec::new(),
             left => {
                 self.unacknowledged.drain(..self.unacknowledged.len().saturating_sub(left));
             }

@@ -3,16 +3,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::{
     Side,
-    crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
     quic::{PacketKey, Version},
 };
 
-use super::{Datagram, MAX_DATAGRAM};
+use super::{
+    Datagram, MAX_DATAGRAM, Way,
+    cipher::{self, TAG_BYTES},
+};
 use crate::prefetch;
 
 /// An [`Id`] and a packet number.
 const HEADER_BYTES: usize = 9;
-const TAG_BYTES: usize = 16;
 const MAX_MESSAGE: usize = MAX_DATAGRAM - HEADER_BYTES - TAG_BYTES;
 /// The most bytes that follow a [`Head::Data`] in a datagram.
 pub const MAX_DATA: usize = MAX_MESSAGE - 18;
@@ -79,15 +80,16 @@ impl Datagram {
 impl Keys {
     /// A `secret` must never be used again.
     pub fn new(id: Id, secret: &[u8; 32], side: Side) -> Self {
-        let suite = TLS13_AES_128_GCM_SHA256.tls13().and_then(|suite| suite.quic_suite());
-        let keys = suite.expect("QUIC requires this suite").keys(secret, side, Version::V1);
+        let keys = cipher::suite().keys(secret, side, Version::V1);
         let (sealing, opening) = (keys.local.packet, keys.remote.packet);
         Self { id, sealing, opening, last_sealed: 0, last_opened: 0 }
     }
 
-    pub fn prefetch(&self) {
-        prefetch(&*self.sealing);
-        prefetch(&*self.opening);
+    pub fn prefetch(&self, way: Way) {
+        prefetch(match way {
+            Way::In => &*self.opening,
+            Way::Out => &*self.sealing,
+        });
     }
 
     pub fn are_due_for_renewal(&self) -> bool {
