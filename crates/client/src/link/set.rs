@@ -185,6 +185,7 @@ impl<T> Links<T> {
         let causes = |link: &usize| self.schedule.causes[*link].unwrap_or_default();
         let entries = batch.iter().map(|link| (&self.links[*link], causes(link)));
         entries.clone().for_each(|(entry, _)| prefetch(entry));
+        batch.iter().for_each(|link| self.deadlines.prefetch(*link));
         entries.clone().for_each(|(entry, causes)| entry.driver.prefetch(causes));
         entries.for_each(|(entry, causes)| entry.driver.prefetch_further(causes));
     }

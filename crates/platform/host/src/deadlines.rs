@@ -2,7 +2,13 @@
 //!
 //! Most deadlines are put off or called off before they come. That only changes a number here.
 
-use std::{cmp::Reverse, collections::BinaryHeap, pin::Pin, task::Context, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    pin::Pin,
+    task::Context,
+    time::Duration,
+};
 
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -13,7 +19,7 @@ const NEVER: Nanos = Nanos::MAX;
 pub struct Deadlines {
     zero: Instant,
     slots: Vec<Slot>,
-    alarms: BinaryHeap<Reverse<(Nanos, usize)>>,
+    alarms: Alarms,
     timer: Pin<Box<Sleep>>,
 }
 
@@ -24,6 +30,36 @@ struct Slot {
     alarm: Nanos,
 }
 
+/// A time, and its slot.
+type Alarm = (Nanos, usize);
+
+/// Most alarms are timeouts of one length, which come in order and so need no sorting.
+#[derive(Default)]
+struct Alarms {
+    in_order: VecDeque<Alarm>,
+    others: BinaryHeap<Reverse<Alarm>>,
+}
+
+impl Alarms {
+    fn push(&mut self, alarm: Alarm) {
+        match self.in_order.back().is_none_or(|last| *last <= alarm) {
+            true => self.in_order.push_back(alarm),
+            false => self.others.push(Reverse(alarm)),
+        }
+    }
+
+    fn first(&self) -> Option<Alarm> {
+        self.in_order.front().into_iter().chain(self.others.peek().map(|it| &it.0)).min().copied()
+    }
+
+    fn pop(&mut self) {
+        let first = self.first();
+        if self.in_order.pop_front_if(|front| Some(*front) == first).is_none() {
+            self.others.pop();
+        }
+    }
+}
+
 impl Default for Deadlines {
     /// It needs a runtime.
     fn default() -> Self {
@@ -31,7 +67,7 @@ impl Default for Deadlines {
         Self {
             zero,
             slots: Vec::new(),
-            alarms: BinaryHeap::new(),
+            alarms: Alarms::default(),
             timer: Box::pin(sleep_until(zero)),
         }
     }
@@ -48,10 +84,15 @@ impl Deadlines {
         self.arm(index);
     }
 
+    /// Advice that this slot will soon be set.
+    pub fn prefetch(&self, index: usize) {
+        self.slots.get(index).map(crate::prefetch);
+    }
+
     /// Gives each slot whose deadline has come to `on_due`, and has the task woken for the next.
     pub fn poll(&mut self, cx: &mut Context<'_>, mut on_due: impl FnMut(usize)) {
         let mut reached = None;
-        while let Some(&Reverse((alarm, index))) = self.alarms.peek() {
+        while let Some((alarm, index)) = self.alarms.first() {
             let slot = self.slots[index];
             if slot.due == alarm && reached < Some(alarm) {
                 let due = self.zero + Duration::from_nanos(alarm);
@@ -78,7 +119,7 @@ impl Deadlines {
         let Slot { due, alarm } = &mut self.slots[index];
         if due < alarm {
             *alarm = *due;
-            self.alarms.push(Reverse((*due, index)));
+            self.alarms.push((*due, index));
         }
     }
 
