@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use meterline_host::frame;
+use meterline_host::{frame, prefetch};
 use meterline_protocol::{Receipt, hub::Request};
 use tokio::time::Instant;
 
@@ -30,7 +30,8 @@ impl Evidence {
     /// A link cannot tell when a repeated statement was made, so that never displaces a new one.
     pub fn keep(&mut self, new: Option<Verified<'_>>, repeated: Option<Verified<'_>>) {
         if let Some(new) = new {
-            (self.newest, self.repeated) = (Some(new.receipt()), None);
+            let memory = self.newest.take().map(|old| old.proof.flanks).unwrap_or_default();
+            (self.newest, self.repeated) = (Some(new.receipt_in(memory)), None);
         }
         let mut kept = self.newest.iter().chain(self.repeated.as_deref());
         if let Some(repeated) = repeated
@@ -38,6 +39,11 @@ impl Evidence {
         {
             self.repeated = Some(repeated.receipt().into());
         }
+    }
+
+    /// Asks for the memory that [`Self::keep`] will write to.
+    pub fn prefetch(&self) {
+        self.newest.iter().for_each(|receipt| prefetch(&receipt.proof.flanks[..]));
     }
 
     pub fn start_connection(&mut self) {

@@ -1,7 +1,7 @@
 //! What a link tells its owner, and what it asks of it.
 
 use meterline_protocol::{
-    AccountIndex, Group, Receipt, Refusal, Statement, Submission, hub::Stamp,
+    AccountIndex, Group, Hash, Receipt, Refusal, Statement, Submission, hub::Stamp,
 };
 use tokio::time::Instant;
 
@@ -120,6 +120,11 @@ impl Verified<'_> {
 
     /// The statement with a proof of its own, to keep or pass on.
     pub fn receipt(&self) -> Receipt {
-        Receipt { statement: self.statement, proof: self.group.prove(self.place..self.place + 1) }
+        self.receipt_in(Vec::new())
+    }
+
+    pub(super) fn receipt_in(&self, flanks: Vec<Hash>) -> Receipt {
+        let proof = self.group.prove_in(flanks, self.place..self.place + 1);
+        Receipt { statement: self.statement, proof }
     }
 }

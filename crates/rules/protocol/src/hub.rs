@@ -5,13 +5,14 @@
 //! an id, and are answered in any order. If the connection ends, every unanswered outcome is
 //! unknown: send the same submissions again, in the same order, to any replica.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountIndex, AccountLeaf, Amount, AttemptId, Delegation, Epoch, GroupProof, Height, HubId,
     LedgerId, ProviderId, PublicKey, Receipt, Refusal, Statement, Submission, Voucher,
     anchor::{Anchor, Keep, Part},
+    field,
     rules::{RatesPage, RuleChange, Rules},
 };
 
@@ -48,6 +49,21 @@ pub enum Request {
     /// Shows the hub a receipt that it gave. One that lacks it stops for good, before it reads this
     /// connection's next request. It has no answer.
     Show(Box<Receipt>),
+}
+
+/// It has the bytes of a [`Request::Submit`], and leaves the submissions where they are.
+pub struct Submit<I>(pub I);
+
+impl<'a, I> BorshSerialize for Submit<I>
+where
+    I: ExactSizeIterator<Item = (&'a Submission, &'a Stamp)> + Clone,
+{
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        const VARIANT: u8 = 1;
+        let count = u32::try_from(self.0.len()).map_err(|_| io::ErrorKind::InvalidData)?;
+        BorshSerialize::serialize(&(VARIANT, count), writer)?;
+        self.0.clone().try_for_each(|stamped| BorshSerialize::serialize(&stamped, writer))
+    }
 }
 
 impl Request {
@@ -173,11 +189,24 @@ pub enum Answer {
 }
 
 /// The part of a statement that its voucher does not already say.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Step {
     pub previous: Amount,
     pub epoch: Epoch,
     pub attempt: AttemptId,
+}
+
+/// As one record, like a [`Submission`].
+impl BorshDeserialize for Step {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let bytes = <[u8; 20]>::deserialize_reader(reader)?;
+        Ok(Self {
+            previous: Amount(u64::from_le_bytes(field(&bytes, 0))),
+            epoch: Epoch(u32::from_le_bytes(field(&bytes, 8))),
+            attempt: AttemptId(field(&bytes, 12)),
+        })
+    }
 }
 
 impl Step {
@@ -440,4 +469,32 @@ pub enum ValidatorState {
     /// It refused the hub's root, or answered with a signature that the ledger would not accept.
     Refusing,
     Ready,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{AccountId, Signature, encode};
+
+    #[test]
+    fn records_have_the_bytes_of_their_fields_and_no_others() {
+        let account = AccountId { hub: HubId(0x0102), index: AccountIndex(0x0304_0506) };
+        let (provider, total) = (ProviderId(0x0708_090a), Amount(0x0b0c_0d0e_0f10_1112));
+        let signature = Signature(core::array::from_fn(|place| 100 + place as u8));
+        let (voucher, attempt) =
+            (Voucher { account, provider, total, signature }, AttemptId(*b"attempt!"));
+        let stamped = [None, Some(Amount(u64::MAX - 1))].map(|price| {
+            let (submission, bytes) =
+                (Submission { voucher, attempt, price }, encode(&(voucher, attempt, price)));
+            assert_eq!(encode(&submission), bytes);
+            assert_eq!(Submission::try_from_slice(&bytes).unwrap(), submission);
+            assert!((0..bytes.len()).all(|end| Submission::try_from_slice(&bytes[..end]).is_err()));
+            (submission, Stamp { voids: 9, is_repeat: price.is_some() })
+        });
+        assert!(Submission::try_from_slice(&encode(&(voucher, attempt, 2u8, total))).is_err());
+        let borrowed = Submit(stamped.iter().map(|(submission, stamp)| (submission, stamp)));
+        assert_eq!(encode(&borrowed), encode(&Request::Submit(stamped.into())));
+        let step = Step { previous: total, epoch: Epoch(0x2122_2324), attempt };
+        assert_eq!(Step::try_from_slice(&encode(&step)).unwrap(), step);
+    }
 }

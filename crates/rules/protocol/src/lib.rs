@@ -63,3 +63,9 @@ fn encode_array<const N: usize>(value: &impl borsh::BorshSerialize) -> [u8; N] {
     assert!(rest.is_empty(), "the value fills the array");
     bytes
 }
+
+/// The `N` bytes of a fixed record that begin `at`.
+#[inline]
+fn field<const N: usize>(record: &[u8], at: usize) -> [u8; N] {
+    *record[at..].first_chunk().expect("the record holds the field")
+}

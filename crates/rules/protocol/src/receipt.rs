@@ -169,21 +169,27 @@ impl Group {
 
     /// The proof for part of the known run, given by places in the whole group.
     pub fn prove(&self, part: Range<usize>) -> GroupProof {
+        self.prove_in(Vec::new(), part)
+    }
+
+    /// As [`Self::prove`], in the memory of an earlier proof's `flanks`.
+    pub fn prove_in(&self, mut flanks: Vec<Hash>, part: Range<usize>) -> GroupProof {
         assert!(self.run.start <= part.start && part.start < part.end && part.end <= self.run.end);
-        let (first, mut flanks, mut start) = (part.start as u16, Vec::with_capacity(8), 0);
-        for (known, level) in
-            Level::all(self.size, self.run.clone()).zip(Level::all(self.size, part))
-        {
-            let known = known.with_flanks();
-            let at = |place: usize| self.hashes[start + place - known.start];
-            if level.has_left_flank() {
-                flanks.push(at(level.run.start - 1));
-            }
-            if level.has_right_flank() {
-                flanks.push(at(level.run.end));
-            }
-            start += known.len();
+        // Whether a level has a flank is a coin toss. So each place is noted, and only counted if it has.
+        let (mut places, mut count) = ([0; 2 * (MAX_GROUP.ilog2() as usize + 1)], 0);
+        let (first, mut start) = (part.start as u16, 0);
+        let mut known = Level { width: self.size, run: self.run.clone() };
+        let mut level = Level { width: self.size, run: part };
+        while level.width > 1 {
+            let held = known.with_flanks();
+            places[count] = (start + level.run.start - held.start).wrapping_sub(1);
+            count += usize::from(level.has_left_flank());
+            places[count] = start + level.run.end - held.start;
+            count += usize::from(level.has_right_flank());
+            (start, known, level) = (start + held.len(), known.above(), level.above());
         }
+        flanks.clear();
+        flanks.extend(places[..count].iter().map(|place| self.hashes[*place]));
         GroupProof { size: self.size as u16, first, flanks, signature: self.signature }
     }
 }
@@ -196,10 +202,11 @@ struct Level {
 
 impl Level {
     fn all(width: usize, run: Range<usize>) -> impl Iterator<Item = Self> {
-        core::iter::successors(Some(Self { width, run }), |Self { width, run }| {
-            (*width > 1)
-                .then(|| Self { width: width.div_ceil(2), run: run.start / 2..run.end.div_ceil(2) })
-        })
+        core::iter::successors(Some(Self { width, run }), |it| (it.width > 1).then(|| it.above()))
+    }
+
+    fn above(&self) -> Self {
+        Self { width: self.width.div_ceil(2), run: self.run.start / 2..self.run.end.div_ceil(2) }
     }
 
     fn has_left_flank(&self) -> bool {
@@ -207,7 +214,7 @@ impl Level {
     }
 
     fn has_right_flank(&self) -> bool {
-        self.run.end % 2 == 1 && self.run.end < self.width
+        (self.run.end % 2 == 1) & (self.run.end < self.width)
     }
 
     fn with_flanks(&self) -> Range<usize> {
