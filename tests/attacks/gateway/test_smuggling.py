@@ -119,7 +119,13 @@ def test_connections_are_shared_by_default_and_nothing_is_smuggled_where_the_api
     forgetful.reads += ["OPTIONS", "/work "]
     poster = Poster(start_gateway, forgetful, account)
     until(poster.shares_a_connection, "a connection that is used again")
-    hidden = [SMUGGLED, b"x\r\n" + SMUGGLED, b"GET /work?smuggled", b"GET\xa0/work?smuggled\n\n", b"POST /work?smuggled="]
+    hidden = [
+        SMUGGLED,
+        b"x\r\n" + SMUGGLED,
+        b"GET /work?smuggled",
+        b"GET\xa0/work?smuggled\n\n",
+        b"POST /work?smuggled=",
+    ]
     for body in hidden:
         assert [poster.post("/work?unread", body), poster.post()] == [200, 200]
     # A refusal is free, so it must not even spoil the next request.
