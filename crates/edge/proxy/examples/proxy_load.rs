@@ -5,10 +5,15 @@
 //! proxy_load call URL KEY-FILE RATE SECONDS    calls at a fixed rate, and prints the waits
 //! ```
 //!
+//! For many providers, add their number to both lines. `serve` then takes a port for each, and prints
+//! the file for `--providers`. `call` puts a provider's name in place of `NAME` in the URL, by Zipf's law.
+//!
 //! The stand-in keeps a balance, and refuses an order that it does not cover. It checks no signature
 //! and has no hub or disk, so that what is measured is the proxy.
 
 use std::{
+    future::pending,
+    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -35,7 +40,7 @@ struct Balance {
     charged: Amount,
 }
 
-fn answer(request: &Request, balance: &Mutex<Balance>) -> Response {
+fn answer(request: &Request, provider: ProviderId, balance: &Mutex<Balance>) -> Response {
     let mut response = typed(StatusCode::OK, "text/plain", "work");
     if request.uri().path() == "/free" {
         return response;
@@ -47,7 +52,7 @@ fn answer(request: &Request, balance: &Mutex<Balance>) -> Response {
             (x402::RESPONSE, x402::to_header(&settlement), settlement.success)
         }
         None => {
-            let terms = Requirements::new(LedgerId::default(), ProviderId(0), PRICE, None);
+            let terms = Requirements::new(LedgerId::default(), provider, PRICE, None);
             (x402::REQUIRED, x402::to_header(&serde_json::json!({"accepts": [terms]})), false)
         }
     };
@@ -84,15 +89,19 @@ async fn get(lines: &Lines, url: &Uri, key: &str) -> Result<()> {
 }
 
 /// A wait is counted from when the call was due. The first second is left out.
-async fn call(url: Uri, key: String, rate: u32, seconds: u32) -> Result<()> {
-    let lines = Lines::new(connector(&url, None)?, url.clone(), 2 * CONNECTIONS);
-    let shared = Arc::new((lines, url, key, Semaphore::new(CONNECTIONS)));
+async fn call(url: &str, key: String, rate: u32, seconds: u32, providers: u32) -> Result<()> {
+    let urls = (0..providers).map(|it| url.replace("NAME", &it.to_string()).parse());
+    let urls: Vec<Uri> = urls.collect::<Result<_, _>>()?;
+    let lines = Lines::new(connector(&urls[0], None)?, urls[0].clone(), 2 * CONNECTIONS);
+    let shared = Arc::new((lines, urls, key, Semaphore::new(CONNECTIONS)));
     let (start, mut calls) = (Instant::now(), Vec::new());
     for number in 0..rate * (1 + seconds) {
         let (due, shared) = (start + Duration::from_secs(number.into()) / rate, shared.clone());
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
         calls.push(tokio::spawn(async move {
-            let (lines, url, key, connections) = &*shared;
+            let (lines, urls, key, connections) = &*shared;
+            let share = f64::from(number.wrapping_mul(0x9e37_79b9)) / 2f64.powi(32);
+            let url = &urls[f64::from(providers + 1).powf(share) as usize - 1];
             let _connection = connections.acquire().await?;
             get(lines, url, key).await.map(|()| due.elapsed())
         }));
@@ -109,20 +118,26 @@ async fn call(url: Uri, key: String, rate: u32, seconds: u32) -> Result<()> {
     Ok(())
 }
 
+async fn serve(first: SocketAddr, providers: u32) -> Result<()> {
+    for provider in (0..providers).map(ProviderId) {
+        let address = SocketAddr::new(first.ip(), first.port() + u16::try_from(provider.0)?);
+        let (listener, balance) = (TcpListener::bind(address).await?, Arc::new(Mutex::default()));
+        let answer = move |request| std::future::ready(answer(&request, provider, &balance));
+        tokio::spawn(meterline_http::serve(listener, 8 * CONNECTIONS, answer, pending()));
+        println!("{provider} http://{address}");
+    }
+    pending().await
+}
+
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
+    let count = |rest: &[&str]| rest.first().map_or(Ok(1), |it| it.parse());
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
-        ["serve", address] => {
-            let (listener, balance) =
-                (TcpListener::bind(address).await?, Arc::new(Mutex::default()));
-            let answer = move |request| std::future::ready(answer(&request, &balance));
-            meterline_http::serve(listener, 8 * CONNECTIONS, answer, std::future::pending()).await;
-            Ok(())
-        }
-        ["call", url, key_file, rate, seconds] => {
+        ["serve", address, ref rest @ ..] => serve(address.parse()?, count(rest)?).await,
+        ["call", url, key_file, rate, seconds, ref rest @ ..] => {
             let key = std::fs::read_to_string(key_file)?.trim().into();
-            call(url.parse()?, key, rate.parse()?, seconds.parse()?).await
+            call(url, key, rate.parse()?, seconds.parse()?, count(rest)?).await
         }
         _ => bail!("write `serve ADDRESS`, or `call URL KEY-FILE RATE SECONDS`"),
     }

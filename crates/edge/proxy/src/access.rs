@@ -60,7 +60,7 @@ impl Access {
         for name in Vec::from_iter(secret.map(|(name, _)| name.clone())) {
             head.headers.remove(name);
         }
-        Ok(spender.clone())
+        Ok(spender)
     }
 }
 

@@ -1,15 +1,20 @@
 //! The file of local API keys: on each line a key, and perhaps `name=`, `budget=` and `daily=`.
 
-use std::{collections::HashMap, path::Path, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use meterline_gate::shared::key_lines;
 use meterline_host::keyfile;
 use meterline_protocol::SecretKey;
 use meterline_wallet::{Budget, Spender};
+use parking_lot::RwLock;
 use sha2::{Digest, Sha256};
 
-use crate::input;
+use crate::{input, reread::Watched};
 
 /// A shorter key could be guessed.
 const MIN_KEY_BYTES: usize = 16;
@@ -17,7 +22,13 @@ const MAX_NAME_BYTES: usize = 64;
 const MAX_KEYS: usize = 10_000;
 
 /// Keys are found by their hashes, so the time of a search says nothing about them.
-pub struct ApiKeys(HashMap<[u8; 32], Arc<Spender>>);
+type Keys = HashMap<[u8; 32], Arc<Spender>>;
+
+pub struct ApiKeys {
+    keys: RwLock<Keys>,
+    signer: SecretKey,
+    pub(crate) file: Watched,
+}
 
 impl ApiKeys {
     /// Makes the file first, with one new key, if there is none.
@@ -27,15 +38,29 @@ impl ApiKeys {
                 keyfile::write(path, &keyfile::generate())?;
                 tracing::info!(file = %path.display(), "made a new API key");
             }
-            let text = keyfile::read_private(path)?;
-            let has_signer = text.to_lowercase().contains(&hex::encode(signer.expose_seed()));
-            ensure!(!has_signer, "it holds the signer's key, which no client may have");
-            Self::parse(&text)
+            let file = Watched::new(path);
+            let keys = Self::parse(&keyfile::read_private(path)?, signer)?.into();
+            anyhow::Ok(Self { keys, signer: signer.clone(), file })
         };
         read().with_context(|| format!("cannot use the API keys in {}", path.display()))
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    /// A key that has left the file ends even if the rest is refused, so that no slip keeps it alive.
+    pub(crate) fn reread(&self) {
+        self.file.poll(|text| {
+            let is_private = keyfile::read_private(&self.file.path).map_err(Error::from);
+            let parsed = is_private.and_then(|_| Self::parse(text, &self.signer));
+            let listed: HashSet<_> = key_lines(text).map(|it| hash(it.1.as_bytes())).collect();
+            let mut keys = self.keys.write();
+            keys.retain(|key, _| listed.contains(key));
+            *keys = parsed?;
+            Ok(())
+        });
+    }
+
+    fn parse(text: &str, signer: &SecretKey) -> Result<Keys> {
+        let has_signer = text.to_lowercase().contains(&hex::encode(signer.expose_seed()));
+        ensure!(!has_signer, "it holds the signer's key, which no client may have");
         let mut keys = HashMap::new();
         let mut budgets = HashMap::new();
         for (number, key, options) in key_lines(text) {
@@ -46,16 +71,20 @@ impl ApiKeys {
                 *budget == spender.budget,
                 "line {number}: keys of one name must have the same budgets"
             );
-            let is_new = keys.insert(Sha256::digest(key).into(), spender.into()).is_none();
+            let is_new = keys.insert(hash(key.as_bytes()), spender.into()).is_none();
             ensure!(is_new, "line {number}: an earlier line has the same key");
         }
         ensure!((1..=MAX_KEYS).contains(&keys.len()), "it must hold from 1 to {MAX_KEYS} keys");
-        Ok(Self(keys))
+        Ok(keys)
     }
 
-    pub(crate) fn spender(&self, key: &[u8]) -> Option<&Arc<Spender>> {
-        self.0.get(&<[u8; 32]>::from(Sha256::digest(key)))
+    pub(crate) fn spender(&self, key: &[u8]) -> Option<Arc<Spender>> {
+        self.keys.read().get(&hash(key)).cloned()
     }
+}
+
+fn hash(key: &[u8]) -> [u8; 32] {
+    Sha256::digest(key).into()
 }
 
 /// No message quotes the line, which holds a secret.
@@ -101,13 +130,11 @@ mod tests {
     #[test]
     fn a_key_gets_its_budgets_or_the_whole_file_is_refused() {
         let text = "# agents\r\n\r\n secret-0123456789 daily='$0.10' name=a budget=2usd # ours\r\n";
-        let keys = ApiKeys::parse(text).unwrap();
+        let signer = keyfile::generate();
+        let keys = ApiKeys::parse(text, &signer).unwrap();
         let budget = Budget { total: Amount(2_000_000), daily: Amount(100_000) };
-        assert_eq!(
-            **keys.spender(b"secret-0123456789").unwrap(),
-            Spender { name: "a".into(), budget }
-        );
-        assert_eq!(keys.spender(b"secret-012345678"), None);
+        assert_eq!(*keys[&hash(b"secret-0123456789")], Spender { name: "a".into(), budget });
+        assert_eq!(keys.len(), 1);
         for text in [
             "",
             "secret",
@@ -119,7 +146,7 @@ mod tests {
             "secret-0123456789\nsecret-0123456789 budget=$1",
             "secret-0123456789 name=a budget=$1\nsecret-9876543210 name=a",
         ] {
-            let error = ApiKeys::parse(text).err().unwrap_or_else(|| panic!("{text}"));
+            let error = ApiKeys::parse(text, &signer).err().unwrap_or_else(|| panic!("{text}"));
             assert!(!format!("{error:#}").contains("secret"), "{error:#}");
         }
     }

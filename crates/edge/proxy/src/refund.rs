@@ -12,7 +12,7 @@ use meterline_protocol::{AccountId, SecretKey};
 use meterline_wallet::{Lost, RefundRequest, Response, Target, Transport};
 use tokio::time::timeout;
 
-use crate::upstream::{PAYMENT_TIMEOUT, Upstream};
+use crate::upstream::{Connections, PAYMENT_TIMEOUT, Upstream};
 
 /// Any route of a gateway, or a paid one of a service that has an x402 middleware.
 pub struct RefundRoute {
@@ -26,7 +26,7 @@ impl RefundRoute {
     pub fn new((origin, path): (Origin, String), is_post: bool) -> Result<Self> {
         let uri = format!("{path}?{}", x402::REFUND_QUERY).parse()?;
         let method = if is_post { Method::POST } else { Method::GET };
-        Ok(Self { upstream: Upstream::new(origin, 2)?, method, uri })
+        Ok(Self { upstream: Upstream::new(origin, "", Connections::new(2)?)?, method, uri })
     }
 
     pub fn request(self, signer: SecretKey, account: AccountId) -> RefundRequest<Self> {

@@ -35,17 +35,22 @@ const ABOUT_THE_TRY: [&str; 21] = [
 const ABOUT_THE_BOUNDARY: [&str; 2] = ["content-length", "content-type"];
 
 pub struct Fingerprints {
-    pub provider: Origin,
     /// It keeps whoever reads the state folder from confirming a guess at a request.
     pub secret: [u8; 32],
 }
 
 impl Fingerprints {
     /// Only a client's word makes a retry. The same bytes with no key may mean a new call.
-    pub fn of(&self, spender: &Spender, head: &Parts, body: &[u8]) -> Option<Fingerprint> {
+    pub fn of(
+        &self,
+        spender: &Spender,
+        provider: &Origin,
+        head: &Parts,
+        body: &[u8],
+    ) -> Option<Fingerprint> {
         head.headers.get(IDEMPOTENCY_KEY).filter(|it| !it.is_empty())?;
         let [mut call, mut details] = [self.secret; 2].map(Sha256::new_with_prefix);
-        let target = format!("{} {} {}{}", spender.name, head.method, self.provider, head.uri);
+        let target = format!("{} {} {provider}{}", spender.name, head.method, head.uri);
         add(&mut call, target.as_bytes());
         let (boundary, mut from) = (boundary_of(body), 0);
         if let Some(boundary) = boundary {

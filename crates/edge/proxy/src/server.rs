@@ -11,14 +11,14 @@ use std::{
 };
 
 use anyhow::Result;
-use hyper::{StatusCode, Version, body::Body as _, header::CONTENT_LENGTH};
+use hyper::{Method, StatusCode, Version, body::Body as _, header::CONTENT_LENGTH};
 use meterline_gate::{
     Origin,
-    shared::{Answer, RpcError, RpcRequest, error, fit_connections, json},
+    shared::{Answer, RpcError, RpcRequest, error, json},
 };
 use meterline_http::{BodyError, Connection, Request, Response};
 use meterline_protocol::{AccountId, SecretKey};
-use meterline_wallet::{Books, Call, Delivery, Options, PaymentError, Wallet};
+use meterline_wallet::{Budget, Call, Delivery, Options, PaymentError, Wallet};
 use tokio::{
     net::TcpListener,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
@@ -26,26 +26,25 @@ use tokio::{
 };
 
 use crate::{
-    ApiKeys,
+    ApiKeys, Providers, ProxyVitals,
     access::Access,
-    bodies, lengths, redirects,
+    bodies, lengths,
+    metrics::Traffic,
+    redirects, reread,
     retries::Fingerprints,
     rpc_streams,
     state::{Log, Writer},
     tool_calls::{Followed, ToolCalls, continues_a_call},
-    upstream::{Forwarder, Upstream},
+    upstream::Forwarder,
 };
 
-const MAX_CONNECTIONS: usize = 4096;
-/// Besides its own, a call may need a connection to the provider for its answer and one to pay.
-const UPSTREAM_PER_CALL: usize = 2;
 /// A request is kept whole, since it may have to be sent again.
 const MAX_BODY_BYTES: u32 = 64 << 20;
 /// The most for all requests' bodies. Further ones wait.
 const BODIES_BYTES: usize = 1 << 30;
 
 pub struct Settings<'a> {
-    pub to: Origin,
+    pub providers: Providers,
     pub signer: SecretKey,
     pub account: AccountId,
     pub limits: Options,
@@ -60,12 +59,14 @@ pub struct Proxy {
     writer: Writer,
 }
 
-struct Handler {
-    access: Access,
+pub struct Handler {
+    pub access: Access,
+    pub providers: Providers,
+    pub wallet: Arc<Wallet>,
+    pub budget: Budget,
+    pub log: Arc<Log>,
+    pub traffic: Traffic,
     fingerprints: Fingerprints,
-    wallet: Arc<Wallet>,
-    log: Arc<Log>,
-    upstream: Arc<Upstream>,
     body_bytes: Arc<Semaphore>,
     held_bytes: Arc<Semaphore>,
     tool_calls: ToolCalls,
@@ -75,40 +76,56 @@ struct Handler {
 impl Proxy {
     /// `address` is where it listens.
     pub fn open(settings: Settings, address: SocketAddr) -> Result<Self> {
-        let Settings { to, signer, account, limits, api_keys, state, forgive } = settings;
+        let Settings { providers, signer, account, limits, api_keys, state, forgive } = settings;
         let (log, books, writer) = Log::open(state, signer.public())?;
-        let fingerprints = Fingerprints { provider: to.clone(), secret: *signer.expose_seed() };
+        let (fingerprints, budget) =
+            (Fingerprints { secret: *signer.expose_seed() }, limits.budget);
         let wallet = Arc::new(Wallet::new(signer, account, limits, books, log.clone()));
         forgive.inspect(|call| wallet.forgive(*call));
-        let upstream = Upstream::new(to, UPSTREAM_PER_CALL * MAX_CONNECTIONS)?.into();
         let access = Access { keys: api_keys, is_on_loopback: address.ip().is_loopback() };
         let body_bytes = Semaphore::new(BODIES_BYTES).into();
         let held_bytes = Semaphore::new(lengths::HELD_BYTES).into();
-        let (tool_calls, is_stopping) = Default::default();
-        let handler = Handler {
+        let (tool_calls, is_stopping, traffic) = Default::default();
+        let handler = Arc::new(Handler {
             access,
-            fingerprints,
+            providers,
             wallet,
+            budget,
             log,
-            upstream,
+            traffic,
+            fingerprints,
             body_bytes,
             held_bytes,
             tool_calls,
             is_stopping,
-        };
-        Ok(Self { handler: handler.into(), writer })
+        });
+        let weak = Arc::downgrade(&handler);
+        std::thread::Builder::new().name("files".into()).spawn(move || {
+            while let Some(handler) = weak.upgrade() {
+                handler.access.keys.reread();
+                handler.providers.reread();
+                drop(handler);
+                std::thread::sleep(reread::LOOK_EVERY);
+            }
+        })?;
+        Ok(Self { handler, writer })
     }
 
     pub fn wallet(&self) -> Arc<Wallet> {
         self.handler.wallet.clone()
     }
 
-    pub fn books(&self) -> Books {
-        self.handler.wallet.books()
+    pub fn vitals(&self) -> ProxyVitals {
+        ProxyVitals(self.handler.clone())
     }
 
+    /// Gives the method and the path of a paid route, for each provider that has named its terms.
     /// It also stops, with an error, once the state folder cannot be written.
-    pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
+    pub async fn serve(
+        self,
+        on: TcpListener,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<Vec<(Origin, Method, String)>> {
         let Self { handler, writer } = self;
         let stopping = handler.clone();
         let stop = async {
@@ -121,22 +138,42 @@ impl Proxy {
             let _ = timeout_at(deadline, stopping.tool_calls.ended()).await;
             deadline
         };
-        let most = fit_connections(MAX_CONNECTIONS, 1 + UPSTREAM_PER_CALL);
-        let answer = move |request| Box::pin(handler.clone().answer(request));
+        let most = handler.providers.most_clients;
+        let answer = move |request| Box::pin(handler.clone().answer_and_count(request));
         meterline_http::serve_until(on, most, answer, stop).await.shutdown().await;
-        writer.finish()
+        writer.finish()?;
+        let routes = stopping.providers.all().into_iter().filter_map(|it| {
+            let (method, path) = it.paid_route.lock().take()?;
+            Some((it.origin.clone(), method, path))
+        });
+        Ok(routes.collect())
     }
 }
 
 impl Handler {
-    async fn answer(self: Arc<Self>, request: Request) -> Response {
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
+    }
+
+    async fn answer_and_count(self: Arc<Self>, request: Request) -> Response {
+        let began = Instant::now();
+        let response = self.answer(request).await;
+        self.traffic.note(response.status(), began.elapsed());
+        response
+    }
+
+    async fn answer(&self, request: Request) -> Response {
         let (mut head, body) = request.into_parts();
         let spender = match self.access.admit(&mut head) {
             Ok(spender) => spender,
             Err((status, code, message)) => return error(status, code, message),
         };
+        let Some(upstream) = self.providers.find(&mut head.uri) else {
+            let message = "the path must begin with a name from the proxy's --providers file";
+            return error(StatusCode::NOT_FOUND, "unknown_provider", message);
+        };
         // A request that has begun to arrive is under way.
-        let is_late = self.is_stopping.load(Relaxed);
+        let is_late = self.is_stopping();
         let protection = head.extensions.get().map(Connection::protect);
         let most = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES.into());
         let (body, memory) = match self.read_body(body, most as usize).await {
@@ -150,16 +187,16 @@ impl Handler {
             return error(StatusCode::SERVICE_UNAVAILABLE, "stopping", "the proxy is stopping");
         }
         let client = lengths::Client::of(&head.headers);
-        self.upstream.prepare_request(&mut head.headers, &body);
+        upstream.prepare_request(&mut head.headers, &body);
         let request = meterline_wallet::Request {
             method: head.method.clone(),
-            origin: self.upstream.origin.clone(),
+            origin: upstream.origin.clone(),
             path: head.uri.path().into(),
             body: body.clone(),
-            fingerprint: self.fingerprints.of(&spender, &head, &body),
+            fingerprint: self.fingerprints.of(&spender, &upstream.origin, &head, &body),
             spender,
         };
-        let (upstream, log, sent) = (self.upstream.clone(), self.log.clone(), body.clone());
+        let (log, sent) = (self.log.clone(), body.clone());
         let forwarder = Forwarder { upstream, log, head, body, _resources: (memory, protection) };
         let mut call = self.tool_calls.follow(Call::new(self.wallet.clone(), request, forwarder));
         match call.start().await {
@@ -221,7 +258,7 @@ impl Handler {
     ) -> Result<Response, BodyError> {
         let (mut head, content) = answer.into_parts();
         call.note_head(&head.headers, &content);
-        self.upstream.prepare_response(&mut head.headers);
+        call.transport().upstream.prepare_response(&mut head.headers, &call.transport().head.uri);
         head.version = Version::HTTP_11;
         if head.status.is_redirection() {
             redirects::withhold_if_leaving(&mut head.headers);

@@ -1,6 +1,9 @@
 //! The provider, as a call's wallet reaches it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -11,16 +14,18 @@ use hyper::{
     header::{self, HeaderValue},
     http::request::Parts,
 };
+use hyper_rustls::HttpsConnector;
 use meterline_gate::{
     Origin,
     shared::{Answer, Lines, Reuse, connector, remove_if, strip_hop},
     x402::{self, CALL_QUERY, REFUND_QUERY},
 };
-use meterline_http::{Body, Protection, full};
+use meterline_http::{Body, Dialler, Protection, full};
 use meterline_wallet::{Content, Lost, Response, Target, Transport, names_terms};
+use parking_lot::Mutex;
 use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
-use crate::{redirects, state::Log};
+use crate::{cookies, redirects, state::Log};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server may wait 25 s for a hub's failover.
@@ -32,18 +37,62 @@ const MAX_OFFER_BYTES: usize = 4 << 20;
 /// An answer of up to this length is read whole before any of it is passed on.
 const MAX_WHOLE_BYTES: u64 = 256 << 10;
 
+/// What all providers' connections share: their limit, and the root certificates.
+pub struct Connections {
+    limit: Lines,
+    all: Mutex<Vec<Weak<Lines>>>,
+    plain: HttpsConnector<Dialler>,
+    /// A machine with no root certificates can still reach providers without TLS.
+    secure: Mutex<Option<HttpsConnector<Dialler>>>,
+}
+
+impl Connections {
+    pub fn new(most: usize) -> Result<Arc<Self>> {
+        let plain = connector(&Uri::default(), Some(CONNECT_TIMEOUT))?;
+        let limit = Lines::new(plain.clone(), Uri::default(), most);
+        Ok(Self { limit, all: Mutex::default(), plain, secure: None.into() }.into())
+    }
+
+    fn to(&self, origin: Uri) -> Result<Arc<Lines>> {
+        let connector = match (origin.scheme_str(), &mut *self.secure.lock()) {
+            (Some("https"), Some(secure)) => secure.clone(),
+            (Some("https"), none) => {
+                none.insert(connector(&origin, Some(CONNECT_TIMEOUT))?).clone()
+            }
+            _ => self.plain.clone(),
+        };
+        let (lines, mut all) = (Arc::new(self.limit.sibling(connector, origin)), self.all.lock());
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Arc::downgrade(&lines));
+        Ok(lines)
+    }
+
+    /// Otherwise the providers that were called earlier would keep all the connections, unused.
+    fn make_room(&self) {
+        if self.limit.is_full() {
+            self.all.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.close_idle());
+        }
+    }
+}
+
 pub struct Upstream {
     pub origin: Origin,
+    /// What clients put before its paths. It is empty for a proxy's only provider.
+    prefix: String,
     host: HeaderValue,
-    lines: Lines,
+    lines: Arc<Lines>,
+    connections: Arc<Connections>,
+    /// The method and the path of the last route that named its terms.
+    pub paid_route: Mutex<Option<(Method, String)>>,
 }
 
 impl Upstream {
-    pub fn new(origin: Origin, most_connections: usize) -> Result<Self> {
+    pub fn new(origin: Origin, name: &str, connections: Arc<Connections>) -> Result<Self> {
         let uri: Uri = origin.to_string().parse()?;
         let host = uri.authority().expect("an origin has a host").as_str().parse()?;
-        let lines = Lines::new(connector(&uri, Some(CONNECT_TIMEOUT))?, uri, most_connections);
-        Ok(Self { origin, host, lines })
+        let prefix = if name.is_empty() { String::new() } else { format!("/{name}") };
+        let lines = connections.to(uri)?;
+        Ok(Self { origin, prefix, host, lines, connections, paid_route: None.into() })
     }
 
     pub fn prepare_request(&self, headers: &mut HeaderMap, body: &[u8]) {
@@ -59,6 +108,7 @@ impl Upstream {
     }
 
     pub async fn exchange(&self, request: hyper::Request<Body>) -> Result<Response<Answer>, Lost> {
+        self.connections.make_room();
         let response = self.lines.send(request, Reuse::Allowed).await.map_err(|error| {
             // Any other error is from before there was a connection.
             let lost = if error.is::<hyper::Error>() { Lost::Broken } else { Lost::Unsent };
@@ -75,10 +125,16 @@ impl Upstream {
         }
     }
 
-    pub fn prepare_response(&self, headers: &mut HeaderMap) {
+    pub fn prepare_response(&self, headers: &mut HeaderMap, request: &Uri) {
         strip_hop(headers);
         remove_if(headers, |name| name.starts_with("access-control-") || name == "alt-svc");
-        redirects::lead_back(headers, &self.origin);
+        if self.prefix.is_empty() {
+            return redirects::lead_back(headers, &self.origin);
+        }
+        if headers.contains_key(header::LOCATION) {
+            redirects::lead_under(headers, &self.prefix, &format!("{}{request}", self.origin));
+        }
+        cookies::confine(headers, &self.prefix);
     }
 }
 
@@ -146,7 +202,12 @@ impl Transport for Forwarder {
             }
             None => timeout(patience, self.upstream.exchange(self.request(target)?)).await,
         };
-        response.unwrap_or(Err(Lost::TimedOut))
+        let response = response.unwrap_or(Err(Lost::TimedOut))?;
+        if target == Target::Call && names_terms(&response) {
+            let route = (self.head.method.clone(), self.head.uri.path().into());
+            *self.upstream.paid_route.lock() = Some(route);
+        }
+        Ok(response)
     }
 
     async fn pause(&self, duration: Duration) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, ProviderId};
 
-use crate::{Options, SentCall, SentCalls, Units, units};
+use crate::{SentCall, SentCalls, Units, units};
 
 /// Each day has its own sum, so a clock that is wrong for a while neither renews nor blocks one.
 const DAYS_KEPT: usize = 8;
@@ -170,14 +170,6 @@ impl Entry {
 }
 
 impl Books {
-    /// What the total budget has counted.
-    pub(crate) fn spent(&self, options: &Options) -> Amount {
-        match options.counts_all {
-            true => self.pairs.values().fold(Amount::ZERO, |sum, it| sum.saturating_add(it.total)),
-            false => self.signed.total,
-        }
-    }
-
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
             Entry::Opened { call, .. } => self.calls = *call,

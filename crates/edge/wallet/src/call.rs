@@ -375,7 +375,6 @@ impl<T: Transport> Call<T> {
         let price = (self.price_by(&offer))
             .ok_or_else(|| unsupported("the provider's terms give no price for this request"))?;
         self.wallet.remember(&self.route, offer);
-        self.wallet.note_paid_route(&self.request.method, &self.request.path);
         Ok(price)
     }
 

@@ -3,7 +3,6 @@
 use std::{hash::Hash, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
-use http::Method;
 use meterline_billing::Origin;
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, PublicKey, SecretKey};
 use parking_lot::{Mutex, RwLock};
@@ -20,7 +19,7 @@ use crate::{
 /// 1.00 of the currency.
 pub const DEFAULT_CEILING: Amount = Amount(1_000_000);
 /// The most routes whose offers are remembered.
-const MAX_ROUTES: usize = 1024;
+const MAX_ROUTES: usize = 2 * MAX_SITES;
 /// The most pairs, and the most combinations of a pair and an origin. A site can name any provider.
 const MAX_SITES: usize = 4096;
 
@@ -98,7 +97,6 @@ pub struct Wallet {
     pub(crate) shared: Mutex<Shared>,
     /// By a route's method and URL.
     offers: RwLock<HashMap<String, Arc<Offer>>>,
-    paid_route: Mutex<Option<(Method, String)>>,
 }
 
 /// A ledger, and a provider on it.
@@ -115,6 +113,8 @@ pub(crate) struct Shared {
     pub streams: HashSet<u64>,
     /// By a spender's name.
     pub holds: HashMap<String, Holds>,
+    /// The sum of the totals of all pairs in the books.
+    all_totals: Units,
     pair_places: HashMap<PairId, usize>,
     site_places: HashMap<(Payee, String), usize>,
 }
@@ -128,6 +128,14 @@ pub(crate) struct Holds {
 }
 
 impl Shared {
+    /// What the total budget has counted.
+    pub fn spent(&self, options: &Options) -> Amount {
+        match options.counts_all {
+            true => self.all_totals.try_into().map_or(Amount::MAX, Amount),
+            false => self.books.signed.total,
+        }
+    }
+
     pub fn place_of_pair(&mut self, id: PairId) -> Result<usize, PaymentError> {
         place(&mut self.pair_places, &mut self.pairs, id)
     }
@@ -164,6 +172,7 @@ impl Wallet {
     ) -> Self {
         let mut shared = Shared::default();
         for (id, signed) in &books.pairs {
+            shared.all_totals += units(signed.total);
             shared.pair_places.insert(*id, shared.pairs.len());
             shared.pairs.push(Pair { allowed: units(signed.total), ..Pair::default() });
             shared.spending.entry((id.ledger, id.provider)).or_default().total +=
@@ -182,17 +191,22 @@ impl Wallet {
         }
         let voucher_signer = MarkedSigner::new(&signer, books.mark);
         let shared = Mutex::new(Shared { books, ..shared });
-        let (offers, paid_route) = Default::default();
-        Self { signer, voucher_signer, account, options, environment, shared, offers, paid_route }
+        let offers = RwLock::default();
+        Self { signer, voucher_signer, account, options, environment, shared, offers }
     }
 
     pub fn books(&self) -> Books {
         self.shared.lock().books.clone()
     }
 
+    /// Every call waits meanwhile, so `read` must be quick.
+    pub fn read_books<T>(&self, read: impl FnOnce(&Books) -> T) -> T {
+        read(&self.shared.lock().books)
+    }
+
     /// How much of the total budget is gone.
     pub fn spent(&self) -> Amount {
-        self.shared.lock().books.spent(&self.options)
+        self.shared.lock().spent(&self.options)
     }
 
     pub(crate) fn check_origin(&self, origin: &Origin) -> Result<(), PaymentError> {
@@ -223,17 +237,12 @@ impl Wallet {
     }
 
     pub(crate) fn record(&self, shared: &mut Shared, entry: Entry) {
+        if let Entry::Signed { pair, total, .. } = &entry {
+            let before = shared.books.pairs.get(pair).map_or(0, |it| units(it.total));
+            shared.all_totals += units(*total) - before;
+        }
         shared.books.apply(&entry);
         self.environment.record(entry);
-    }
-
-    /// The method and the path of the last route that named its terms.
-    pub fn paid_route(&self) -> Option<(Method, String)> {
-        self.paid_route.lock().clone()
-    }
-
-    pub(crate) fn note_paid_route(&self, method: &Method, path: &str) {
-        *self.paid_route.lock() = Some((method.clone(), path.into()));
     }
 
     pub(crate) fn offer(&self, route: &str) -> Option<Arc<Offer>> {

@@ -122,7 +122,7 @@ impl Purchase<'_> {
     pub(super) fn budgets(&self) -> [(&'static str, Units, Units); 2] {
         let (options, books) = (&self.wallet.options, &self.shared.books);
         [
-            options.budget.tightest(books.spent(options), books.signed.on(self.today())),
+            options.budget.tightest(self.shared.spent(options), books.signed.on(self.today())),
             ("budget for this provider", units(options.per_provider), self.spent_here()),
         ]
     }
