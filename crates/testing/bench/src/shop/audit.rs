@@ -42,14 +42,13 @@ pub async fn standings(site: &Site, seed: Seed, active: &[bool]) -> Result<Vec<S
     let inquiries = (0..).zip(active).filter(|it| *it.1).map(|(payer, _)| {
         tokio::spawn(inquire(gateways.clone(), ledger, seed, payer, account_of(payer, hubs)))
     });
-    let inquiries = stream::iter(inquiries).buffer_unordered(INQUIRIES_AT_ONCE);
+    let inquiries = stream::iter(inquiries).buffer_unordered(INQUIRIES_AT_ONCE).map(|it| it?);
     let leaves = try_join_all((0..hubs).map(|hub| leaves(site, hub, active.len())));
-    let (told, leaves) = tokio::join!(inquiries.try_collect::<Vec<_>>(), leaves);
-    for told in told? {
-        let (payer, total, credit) = told?;
+    let (told, leaves): (Vec<_>, _) = tokio::try_join!(inquiries.try_collect(), leaves)?;
+    for (payer, total, credit) in told {
         (all[payer as usize].total, all[payer as usize].credit) = (total, credit);
     }
-    for (payer, receipted, deposited) in leaves?.into_iter().flatten() {
+    for (payer, receipted, deposited) in leaves.into_iter().flatten() {
         (all[payer].receipted, all[payer].deposited) = (receipted, deposited);
     }
     let Sales { sold, refunded } = ask(site, &["sales"])?;
