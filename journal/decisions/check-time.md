@@ -152,7 +152,7 @@ No original is retired yet. That needs, for each, the same bug to be caught with
 | Step | What failed | What is known |
 |---|---|---|
 | `scenarios` | One of 833, a new marked test that ended with the client's error and not an assertion | Fixed |
-| `interop` | `test_eight_processes_on_one_account_fail_no_call[no room under the ceiling-stream]`: three of 80 streams ended with `over_ceiling`, at 290 to 320 against 250. The payouts' test then found 40 units of that account without a receipt in its records | **Not explained, and it began before the extra load.** It had passed in the first run. The wallets' new way of paying a part of a `need` is the first suspect. Nobody has run it repeatedly on 8765dfb2 |
+| `interop` | `test_eight_processes_on_one_account_fail_no_call[no room under the ceiling-stream]`: three of 80 streams ended with `over_ceiling`, at 290 to 320 against 250. The payouts' test then found 40 units of that account without a receipt in its records | [Fixed](../bugs/wallets/stall-loses-a-calls-place.md). A stall of 2 s cost a call its place in its signer's queue, by a rule that 8765dfb2 has too |
 | `attacks-settlement` | `a_validator_that_sends_admissions_does_not_delay_roots` waited 120 s in vain for its flood's first 500 answers | **Not explained.** It took 23 s in the first run. On the starved host it took over 45 s eight times, and passed once in 71 s, with the ledger's intake busy throughout |
 | `promises`, seeds 2542226167 and 4008 | Only B9. Seed 4008's three listed waits were 14 to 16 s | They ran during the extra load. That this caused it is not shown |
 | `attacks-answers` | Two of `freezes` | The same. All five of that file passed when run again by themselves |

@@ -18,6 +18,6 @@ A plain HTTP request can still go to an old address at which something else now 
 
 **Probes begin after 30 s.** Common balancers forget a connection after 60 s, and NATs after 4 to 6 minutes. With an interval of 10 s and Linux's nine tries, a peer that has vanished is noticed in two minutes.
 
-**S3 shares only the lookups.** Its library cannot be given a socket without losing its proxy and certificate settings. It has its own keepalive of 15 s, and divides 5 s among a name's addresses, so a dead one of two costs 2.5 s for each connection. That is read from its source, and was not run.
+**S3 shares only the lookups.** Its library cannot be given a socket without losing its proxy and certificate settings. It has its own keepalive of 15 s, and divides 5 s among a name's addresses, so a dead one of two costs 2.5 s for each connection. That is read from its source, and was not run. A connector of our own was looked at again, for version 0.14.3. It would have to honour some twenty of the library's settings, follow redirects, and sort its errors as the library's retries expect, all on the path by which validators save their leaves, with no real S3 to test it on. That is too much risk for a loss of time alone.
 
 **Lost:** tokio-postgres went on to a name's next address if the login failed at one. Now the first address that accepts the connection decides. List a primary and its standbys as separate hosts, as before.

@@ -17,4 +17,6 @@ The rest can only be moved to honest payers:
 - **A request that makes the API fail partway** looks like a crash. An answer of known length to a request with a body is now held back. One of unknown length cannot be, since it may be a feed. So a failed answer that had begun to leave pledges a tenth of its price, and falls under the last bound: `test_one_price_buys_the_first_parts_of_ten_failed_answers_and_of_one_more`. `test_one_price_buys_the_progress_of_eleven_tools_whose_polls_fail` holds that for a tool that can still be charged later.
 - **An answer that had begun when its instance was taken for dead** [goes on only if it is charged](paused-gateway-finishes-unpaid.md).
 
+**Why this is not a limit yet.** Without running counts, bound A is the call's funds, and the design promised 100 tokens. No rule can narrow it without charging some payer too much: two streams with the same text and times can have had any number of hidden tokens, and only the report tells. To hold the output back until a checkpoint has the highest possible cost would only move the doubt to the payer. A provider gets the narrow bound from a server that sends running counts.
+
 Test, expected to fail: `test_a_gateways_death_gives_no_tokens_away`.

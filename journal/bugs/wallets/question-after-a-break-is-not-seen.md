@@ -8,4 +8,6 @@ It was a part of [the tool that ran on after its caller had left](../gateways/cl
 
 **Not tried.** The wallets could show the break of a resumable stream, so that the client resumes it. The gateway would then have to leave its own stream, since the official Python server serves only one.
 
+To show the break would also make the wallet list the call as unanswered, which stops the tool, and a tool that works on is then charged. So that alone would pass the test, and cost payers money. The sound cure is for the retry to take over the live answer, whose start the gateway has kept. That needs a way for a retry to reach the instance that runs its call.
+
 Test, expected to fail: `test_a_client_whose_connection_drops_sees_a_later_question_or_the_break`.

@@ -10,6 +10,13 @@ Eight processes shared an account, each with a ceiling of 250 for streams of 250
 
 **The cause** is older. A short call kept its place in its signer's queue for 2 s after each order, by the store's clock. If the hub or the store stalled for that long, the place was gone although its wallet had signed. The next call was told the same total, and signed it too. One voucher then paid for one call, and the other's wallet had to count a step that bought it nothing. A payment that an instance handed back after 4 s lost its place at once.
 
+To repeat it, eight wallets streamed on one account with no room under their ceilings, while one process was paused for 2.5 s, six times. Each figure is from one run:
+
+| Paused | `over_ceiling` before | After |
+|---|---|---|
+| The hub | 6 of 81 streams | 0 of 80 |
+| The gateway | 2 of 78 | 0 of 67 |
+
 The check also found 40 units with no receipt in its records, which is the excess of the stream at 290. A lost reply's receipt is repeated only to an order that is funded, so that fits a payment which was handed back and then came up short. That part is by reading.
 
 | Cure | Outcome |
