@@ -34,9 +34,9 @@ struct Entries {
 }
 
 impl Entries {
-    /// They must come in order.
     fn insert(&mut self, place: (Height, u32), entry: Entry) {
-        self.last_sent.insert(entry.sender, place.0);
+        let last_sent = self.last_sent.entry(entry.sender).or_insert(place.0);
+        *last_sent = place.0.max(*last_sent);
         self.all.insert(place, entry);
     }
 
@@ -56,7 +56,13 @@ impl Table for Entries {
 
     fn load(&mut self, mut rows: &[u8]) -> io::Result<()> {
         while !rows.is_empty() {
-            let (place, entry) = BorshDeserialize::deserialize(&mut rows)?;
+            let (place, entry): (_, Entry) = BorshDeserialize::deserialize(&mut rows)?;
+            if self.all.get(&place).is_some_and(|it| it.sender != entry.sender) {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "two entries have one place",
+                ));
+            }
             self.insert(place, entry);
         }
         Ok(())
