@@ -280,6 +280,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A lost answer at a hub that was dead and frozen stayed undecided for up to an hour](ledger/c21-dead-and-frozen.md) | One lookup a second for each hub that leaves a payment unanswered. |
 | [Routine claims spent the fees that presenting needed](ledger/claims-spend-the-last-fees.md) | With 50 fees or fewer on the hot key, earnings wait in their roots until it is given more, or until `meterline claim` is run. |
 | [`accounts open` printed a frozen hub's accounts, and exited with 0](ledger/dead-accounts-pass-for-open.md) | A list that names a signer with only such an account now ends with exit code 1. |
+| [A checkpoint whose entries were out of order loaded as a state that it could not save](ledger/entries-out-of-order.md) | None. |
 | [A top-up of exactly the recent fees hid them from `books`](ledger/exact-top-up-hides-fees.md) | Two more lookups at each of a seller's looks, and an index at each ledger node of one row for each sender in the blocks that it keeps. |
 | [A provider's `exit` exited with 1, and its receipts were then presented and paid](ledger/exit-fails-although-it-presented.md) | None. |
 | [`exit` did not present a hidden receipt from a replaced store, and after the window said that it was paid](ledger/exit-overlooks-a-covered-receipt.md) | After the window too, `exit`, `claim`, `statement` and `forget-store` fetch a proof for each pair with a covered receipt, until the watcher retires the hub. For that they and the watcher need a validator, even if the hub has paid out. |

@@ -1,6 +1,6 @@
 # A payer that asks for padding can get hidden reasoning nearly free
 
-State: open
+State: limit
 Symptom: If a model server reports no `reasoning_tokens` and puts several tokens in an event, a payer that asks for padding and hangs up before it **gets most of the reasoning unpaid.**
 Found by: an independent test of the gateway
 Cost: If a server puts several tokens into an event of one short word, a payer that leaves after a slow start can pay for some of the unsent ones.
@@ -17,4 +17,6 @@ So it is fixed for a server that sends a token in each event, short of padding w
 
 **The bound.** A stream that is left pledges a tenth of what it is spared. So in a day a signer gets work worth at most ten times its credit and charges, and its calls under way. `test_reasoning_that_padding_hides_is_worth_at_most_ten_times_what_was_paid_and_one_call` holds that.
 
-The test of the rule is `test_padding_does_not_cancel_reasoning_that_the_server_does_not_count`, and `test_padding_in_long_events_does_not_cancel_reasoning` is expected to fail.
+The test of the rule is `test_padding_does_not_cancel_reasoning_that_the_server_does_not_count`.
+
+A second reader tried the pledge's cap, top-ups from pledged credit, and a day across a pledge's end, and did not break the bound. It rests on two things. A pledge is at most the call's funds, so with `prepay_percent` below 10 the factor is 100 over that. And a store that is lost forgets what it still asked for.
