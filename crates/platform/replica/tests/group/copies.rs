@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     harness::{A_WHILE, Group, PROMISED, soon},
@@ -76,6 +76,19 @@ async fn a_cut_between_followers_costs_one_brief_wait_and_their_exchange_resumes
     expect_agreement(&group).await;
 }
 
+/// The cut is too short for probes to show it, but the streams that it has caught stay silent.
+async fn a_dead_link_between_followers_that_reach_each_other_is_replaced() {
+    let (group, ids) = exchanging(3).await;
+    let cut = |key| *group.nodes[ids[1]].faults.cut_from.lock() = key;
+    cut(Some(group.nodes[ids[2]].key.public()));
+    tokio::join!(load(&group, &ids, A_WHILE), async {
+        sleep(BRIEFLY).await;
+        cut(None);
+    });
+    let Cost { longest_wait, copies } = load(&group, &ids[1..], A_WHILE).await;
+    assert!(longest_wait < EVERY * 2 && copies[ids[0]] < 0.2, "{longest_wait:?}, {copies:?}");
+}
+
 async fn a_silent_follower_holds_nobody_up_and_neither_does_its_return() {
     let (group, ids) = exchanging(3).await;
     for _ in 0..2 {
@@ -105,14 +118,30 @@ async fn a_leader_whose_link_is_too_narrow_even_for_its_own_commands_hands_over(
     assert_ne!(group.leader().await, ids[0]);
 }
 
+/// Copies would let a narrow leader stay. These commands are too small for any.
+async fn a_narrow_leader_hands_over_although_one_follower_has_all_the_clients() {
+    let (group, ids) = exchanging(3).await;
+    // The two followers' copies of the log need twice as much.
+    group.nodes[ids[0]].faults.bytes_per_s.store(200_000, Relaxed);
+    let propose = async |count: u32| {
+        sleep(Duration::from_millis(4) * count).await;
+        let command = large_command(count).slice(..800);
+        assert_eq!(timeout(PROMISED, group.replica(ids[1]).propose(command)).await, Ok(Ok(count)));
+    };
+    join_all((0..3000).map(propose)).await;
+    assert_ne!(group.leader().await, ids[0]);
+}
+
 // They judge waits and shares of the traffic, which a busy machine would change.
 crate::harness::tests! {
     real: [],
     simulated: [
         each_replica_sends_only_its_own_commands,
         a_cut_between_followers_costs_one_brief_wait_and_their_exchange_resumes,
+        a_dead_link_between_followers_that_reach_each_other_is_replaced,
         a_silent_follower_holds_nobody_up_and_neither_does_its_return,
         a_follower_whose_link_is_too_narrow_for_copies_goes_without,
         a_leader_whose_link_is_too_narrow_even_for_its_own_commands_hands_over,
+        a_narrow_leader_hands_over_although_one_follower_has_all_the_clients,
     ]
 }
