@@ -47,6 +47,8 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [Where a hub's CPU goes](decisions/hub-cpu.md)
 - [The costs that do not fall with the load](decisions/fixed-costs.md)
 - [A hub across zones](decisions/zones.md)
+- [A voucher takes 82 bytes of the log](decisions/short-record.md)
+- [Followers send their commands straight to each other](decisions/copies-between-followers.md)
 - [Six trade-offs, and which of them the profile cares about](decisions/trade-offs.md)
 
 ### Replication and recovery

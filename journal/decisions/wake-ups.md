@@ -61,3 +61,35 @@ Under load, copies are a small part. On a Xeon with AVX-512 at 400,000 a second,
 After these changes and those to catching up, 600 seeds missed `row-not-saved-out-of-turn`, and so did 24 each of four other stories. A simulated hub's checkpoint is five chunks,
 so a row changes during one only if a command arrives just then. We suspect the cadence of entries, and did not confirm it.
 The bug is now planted against the escrow's test that pays between all chunks, which catches it every time. The simulation does not reach that code, and would need a state of many chunks.
+
+## Later: one timetable, and a gap at moderate loads
+
+These ran on four shared cores of a busy Xeon with AVX-512. Counts of wake-ups are steady there, and waits are not. [The switches](../trials/copies-and-cadence-switches.patch) gave each row from one build.
+
+**An idle fleet** (`meterline dev`: two hubs, the ledger and four validators) was scheduled 4,046 times a second, and 71% of those were the nine Raft threads. Each had a dozen timers of 50 to 350 ms, all out of step.
+They now end on the heartbeats of one clock (`replica::pulse`). Each wait is rounded to the nearest, so no period or timeout changes. An election's last wait stays exact.
+
+| One run of 10 s each | The fleet's wake-ups a second | Each Raft thread's | The fleet's cores |
+|---|---|---|---|
+| Before | 4,046 | 320 | 0.213 |
+| One timetable | 2,705 | 185 | 0.179 |
+
+Most of the rest are messages: heartbeats, polls, probes, digests and their acknowledgements. Fewer of those would slow the finding of faults, so they stay.
+We first rounded each wait up to a multiple of its own period, so that polls and probes would leave together. That halves a probe's rest on a narrow link, and was dropped before it ran.
+
+**At 5,000 a second,** each row is one run of 6 s:
+
+| | Cores | Raft | Log | p50 ms |
+|---|---|---|---|---|
+| An entry earns a gap by 16 KiB, as before | 2.06, 1.91 | 1.07, 0.99 | 0.36, 0.31 | 3.3, 3.7 |
+| **By 512 bytes** | 1.57, 1.45, 1.54 | 0.78, 0.70, 0.75 | 0.20, 0.18, 0.21 | 4.8, 3.7, 3.8 |
+| And a second gap by 1 KiB | 1.14 | 0.51 | 0.11 | 5.7 |
+| By 512, and one stream for each link | 1.38 | 0.60 | 0.21 | 3.9 |
+| By 512, and a follower's pieces 2 ms apart | 1.42 | 0.66 | 0.18 | 4.4 |
+| By 512, and a beat of 0.5 ms for Raft | 1.51 | 0.71 | 0.19 | 5.2 |
+
+We kept the second row, which saves a quarter. [A quiet machine](fixed-costs.md#the-quiet-hub) gave the same share, 2.03 cores for 2.79, for 0.7 ms. **So the aim of 1.5 is still missed there.**
+The third row would about reach it, but every voucher would wait 2 ms more, and callers that wait for each answer would lose up to half of their rate. One stream would not survive a dead path. The last two gain no more than the noise.
+The profile of Raft's thread is still flat: no function has 1% of the run.
+
+Heavy entries stay 4 ms apart. Closer ones cost [0.45 of a core](fixed-costs.md#choice) for up to 2.4 ms of the median, and that cost is each entry's and not its bytes'. We did not time that again.
