@@ -30,6 +30,18 @@ The fixes for those finds had one more reading. It found [three faults of the hu
 | An old copy of a store | **Left open.** Accepted for a copy from the middle of a call, and for frozen hubs. A running copy that another has overtaken sells for vouchers until its next anchor, which is the price of not waiting, and no impossibility |
 | A restored group | **Left open.** Its bound was wrong for the ledger, and a further reading broke the corrected one |
 
+## A later reading
+
+| Part | Verdict, by reading |
+|---|---|
+| The seven limits' old tests, which demanded the impossible | Each keeps a passing test of its bound. Two became such tests, and five are gone |
+| [A call's place](../bugs/wallets/stall-loses-a-calls-place.md), [paying ahead](../bugs/gateways/hop-that-waits-for-a-whole-answer.md), and the provider's side of [the lock](../bugs/refunds/thief-inflates-a-count.md) | No fault. The ledger's side of the lock had no second reader |
+| Padded reasoning | **Accepted as a limit,** with two provisos that its entry states |
+| Unpaid work | Its daily bound held. It stays open for a gateway's death without running counts |
+| Receipts that nobody presents | Two gaps are closed. It stays open, since instances on one database can each give away the last fees within ten seconds |
+
+The check of the promises now lets a day pass at its end, which took about 0.1 s for each of its three looks. In its first run that line held for two payers with pledges. The same run, of seed 11 with 100 s of load and at a load average of about 100, broke B9 once, by a first call of 11.1 s. The check itself sent nothing for the first 3.1 s of those and stalled for 2.4 more, and the ledger was away from 5.4 s. That the machine caused it is not shown.
+
 ## Replaced tests that are weaker
 
 - Three tests of a store's copies now allow the second before an anchor, since a sale with a voucher waits for none.

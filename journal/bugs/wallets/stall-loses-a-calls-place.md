@@ -29,4 +29,4 @@ The check also found 40 units with no receipt in its records, which is the exces
 
 A wallet that alone is paused for 2 s, between its signature and its order, still loses its place. It then counts the step, and at worst stops at its ceiling, having paid only for what it got.
 
-`test_a_hubs_pause_costs_no_wallet_of_a_shared_account_its_ceiling` repeats it on real processes. The rules' tests are `a_place_outlasts_a_stall_that_silences_all_calls` and `a_place_lasts_while_its_voucher_is_at_the_hub`. `a_short_call_keeps_its_place_for_a_while` had both of its calls silent for 2 s, which is now a stall, so its second call asks each second, as wallets do.
+`test_a_hubs_pause_costs_no_wallet_of_a_shared_account_its_ceiling` repeats it on real processes. The rules' tests are `a_place_outlasts_a_stall_that_silences_all_calls` and `a_place_lasts_while_its_voucher_is_at_the_hub`. `a_short_call_keeps_its_place_for_a_while` had both of its calls silent for 2 s, which is now a stall, so its second call asks each second, as wallets do. A second reader found it weaker only by the cost above.
