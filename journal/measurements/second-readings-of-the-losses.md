@@ -14,7 +14,7 @@ Seven of the eight readings found a fault that the part's own tests had missed.
 | [Stores' anchors](../decisions/store-anchors.md) | A copy that had started unchecked could unlock its old credit with a voucher of one unit | Its first sale at a hub now waits for an anchor |
 | [Groups' anchors](../decisions/anchors-of-groups.md) | A regression. With the validators away, a restored ledger served beside a hub that had read later blocks, and a confirmed transfer was gone. 8765dfb2 had stopped | See that entry. The guard and [the drawn id](../decisions/drawn-id.md) were only read |
 
-The fixes for those finds had one more reading. It found [three faults of the hubs as stand-ins](../bugs/replicas/hub-restored-with-its-machines.md), and [a tool's response that can leave unpaid](../bugs/gateways/unpaid-work.md), which are open. It also found that playing the conversion's kills in eight lanes, for 62 s in place of 326, let a refused store pass. That change was undone.
+The fixes for those finds had one more reading. It found [three faults of the hubs as stand-ins](../bugs/replicas/hub-restored-with-its-machines.md), and [a tool's response that can leave unpaid](../bugs/gateways/unpaid-work.md). It also found that playing the conversion's kills in eight lanes, for 62 s in place of 326, let a refused store pass. That change was undone.
 
 ## The proposed limits
 

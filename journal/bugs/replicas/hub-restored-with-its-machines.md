@@ -16,7 +16,7 @@ A hub stopped once it read a root that it lacked, but served until then, for up 
 **What is left, and why no fix is possible.** Take the machines that a receipt waits for. To restore them to just before that receipt leaves the same bytes, on every machine of the fleet, as a power cut at that moment. So a fleet that returns from a power cut by itself also serves that copy. To await validators too would only move the limit to a larger set of machines, and end the promise that receipts need none.
 
 **The bound.** A leader anchors its newest commit once a second. So the copy lacks at most 2 s, or the time in which no quorum of validators saved an anchor. A hub's harm ends at the first connection of a provider or relay with a later receipt, and each provider loses at most its cap. A relay can delay that word by 20 s, or lose it if over 1,000 providers connect at once. 
-A ledger has several sets of keepers, and waits for only one set of validators, so that no dead hub holds it back. Its copy lacks at most 2 s too if a live hub or a reachable set of validators answers at its start, and otherwise the time in which those that do answer were cut off. It stops when another returns.
+A ledger has several sets of keepers, and waits for only one set of validators, so that no dead hub holds it back. Its copy lacks at most 2 s too if one of its first 16 live hubs or 16 sets of validators was reachable and answers at its start, and otherwise the time in which those that do answer were cut off. It stops when another returns.
 Those seconds are of what the group committed: while it has no leader it anchors nothing, and each new leader anchors at once. A keeper that was restored too counts as one that was cut off since its snapshot.
 A snapshot from before the first root lists no validator that is known to run. It waits for none, lacks any amount while they are away, and stops when one returns. A hub has no lease then, and so gives no receipt.
 
