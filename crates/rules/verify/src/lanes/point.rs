@@ -3,8 +3,12 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson (2008). They are complete: any two
 //! points of the curve add correctly, and Z is never zero.
 
-use std::array;
+use std::{
+    array,
+    sync::atomic::{Ordering::SeqCst, compiler_fence},
+};
 
+use super::comb::prefetch;
 use super::field::{
     Chains, Field, Loose, MAX_LANES, Mask, ONE, Serial, Words, ZERO, has, invert_all, mask,
 };
@@ -84,7 +88,7 @@ impl<F: Field> Point<F> {
                 let e = self.x.add(&self.y).tighten().square().sub(&h);
                 // The most products ever summed: four.
                 let f = zz.add(&zz).sub(&g);
-                self.complete(e, f, g, h, true);
+                self.complete(e, f, g, h);
             },
         )
     }
@@ -98,7 +102,7 @@ impl<F: Field> Point<F> {
                 let c = self.t.tighten().mul(&other.t.tighten().times(&F::splat(&TWO_D)));
                 let d = self.z.tighten().mul(&other.z.add(&other.z).tighten());
                 let mut sum = *self;
-                sum.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a), true);
+                sum.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
                 sum
             },
         )
@@ -106,14 +110,12 @@ impl<F: Field> Point<F> {
 
     /// Becomes (e / g, h / f), which is how both adding and doubling end.
     #[inline(always)]
-    fn complete(&mut self, e: F::Loose, f: F::Loose, g: F::Loose, h: F::Loose, sets_t: bool) {
+    fn complete(&mut self, e: F::Loose, f: F::Loose, g: F::Loose, h: F::Loose) {
         let (e, f, g, h) = (e.tighten(), f.tighten(), g.tighten(), h.tighten());
         self.x = e.mul(&f);
         self.z = g.mul(&f);
         self.y = g.mul(&h);
-        if sets_t {
-            self.t = e.mul(&h);
-        }
+        self.t = e.mul(&h);
     }
 
     /// The lanes in which eight times the point is the identity.
@@ -152,31 +154,61 @@ impl<F: Field> Sum<F> {
     /// where the other Z is 1, and most of a signature's cost.
     #[inline(always)]
     pub fn add(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
-        self.add_affine(addends, negative, true);
+        self.add_fetching(addends, negative, addends, false);
     }
 
-    /// Doubling does not read T, which saves a multiplication.
+    /// As [`Self::add`], and then doubles if asked, which spares the addition a multiplication.
+    ///
+    /// It fetches the `coming` addends meanwhile, a lane at a time. A core can wait for only so many
+    /// cache lines, and it stands still while more are asked for.
     #[inline(always)]
-    pub fn add_and_double(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
-        self.add_affine(addends, negative, false);
-        self.double();
-    }
-
-    #[inline(always)]
-    fn add_affine(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask, sets_t: bool) {
+    pub fn add_fetching(
+        &mut self,
+        addends: &[&Addend; MAX_LANES],
+        negative: Mask,
+        coming: &[&Addend; MAX_LANES],
+        then_doubles: bool,
+    ) {
         let turn = std::mem::replace(&mut self.negative, negative) ^ negative;
         let point = &mut self.turned;
         F::with_features(
             #[inline(always)]
             move || {
+                fetch::<F>(coming, 0);
                 let (x, t) = (point.x.negate(turn), point.t.negate(turn));
                 let a = point.y.sub(&x).tighten().mul(&F::load(|lane| &addends[lane][1]));
+                fetch::<F>(coming, 4);
                 let b = point.y.add(&x).tighten().mul(&F::load(|lane| &addends[lane][0]));
+                fetch::<F>(coming, 1);
                 let c = t.tighten().mul(&F::load(|lane| &addends[lane][2]));
+                fetch::<F>(coming, 5);
                 let d = point.z.add(&point.z);
-                point.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a), sets_t);
+                let (e, f) = (b.sub(&a).tighten(), d.sub(&c).tighten());
+                let (g, h) = (d.add(&c).tighten(), b.add(&a).tighten());
+                fetch::<F>(coming, 2);
+                point.x = e.mul(&f);
+                fetch::<F>(coming, 6);
+                point.z = g.mul(&f);
+                fetch::<F>(coming, 3);
+                point.y = g.mul(&h);
+                fetch::<F>(coming, 7);
+                if !then_doubles {
+                    point.t = e.mul(&h);
+                }
             },
-        )
+        );
+        if then_doubles {
+            self.double();
+        }
+    }
+}
+
+/// Without the fence, the compiler would gather all lanes' fetches in one place.
+#[inline(always)]
+fn fetch<F: Field>(coming: &[&Addend; MAX_LANES], lane: usize) {
+    if lane < F::LANES {
+        compiler_fence(SeqCst);
+        prefetch(coming[lane]);
     }
 }
 
