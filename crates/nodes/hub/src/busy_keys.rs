@@ -19,7 +19,7 @@ const LEAST_SCORE: f32 = 64.0;
 
 pub async fn run(directory: &Directory) {
     let (mut verifier, mut ranking) = (Verifier::new(), Ranking::default());
-    let key = |index| directory.account(AccountIndex(index))?.prepared_signer();
+    let key = |index| directory.prepared_signer(AccountIndex(index));
     loop {
         sleep(PERIOD).await;
         let uses = (0..directory.account_count()).map(|index| key(index).map_or(0, Key::take_uses));

@@ -55,13 +55,36 @@ pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
 }
 
 /// The encoding of a value whose size is fixed, without allocating.
-#[inline]
+#[inline(always)]
 fn encode_array<const N: usize>(value: &impl borsh::BorshSerialize) -> [u8; N] {
-    let mut bytes = [0; N];
-    let mut rest = &mut bytes[..];
-    value.serialize(&mut rest).expect("the value fits");
-    assert!(rest.is_empty(), "the value fills the array");
-    bytes
+    let mut array = Array { bytes: [0; N], len: 0 };
+    value.serialize(&mut array).expect("the value fits");
+    assert_eq!(array.len, N, "the value fills the array");
+    array.bytes
+}
+
+/// Unlike a slice, it never writes part of a field. So the compiler knows where each one goes.
+struct Array<const N: usize> {
+    bytes: [u8; N],
+    len: usize,
+}
+
+impl<const N: usize> borsh::io::Write for Array<N> {
+    #[inline(always)]
+    fn write(&mut self, part: &[u8]) -> borsh::io::Result<usize> {
+        self.write_all(part).map(|()| part.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, part: &[u8]) -> borsh::io::Result<()> {
+        self.bytes[self.len..][..part.len()].copy_from_slice(part);
+        self.len += part.len();
+        Ok(())
+    }
+
+    fn flush(&mut self) -> borsh::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// The `N` bytes of a fixed record that begin `at`.

@@ -20,6 +20,7 @@ pub struct Voucher {
 
 impl Voucher {
     /// What the account's signer signs. Short enough that a check hashes one SHA-512 block.
+    #[inline]
     pub fn message(
         ledger: LedgerId,
         account: AccountId,

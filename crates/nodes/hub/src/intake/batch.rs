@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use meterline_escrow::{Checked, Command, Payment, Verdicts};
 use meterline_protocol::{
-    Group, Refusal, Submission, Voucher,
-    hub::{Answer, Stamp},
+    Group, Refusal, Statement, Voucher,
+    hub::{Answer, Answers},
 };
 use meterline_verify::{Check, Verifier};
 use tokio::time::Instant;
@@ -21,14 +21,9 @@ const BATCHES_A_WINDOW: usize = 16;
 
 pub struct Batch {
     began: Instant,
-    submissions: Vec<Submission>,
-    stamps: Vec<Stamp>,
-    /// Who sent each run of them.
-    runs: Vec<Run>,
-    /// How many of them came from the queue's spare line.
-    spare: usize,
-    /// For each, the refusal that it earned without the log, if any.
-    refused: Vec<Option<Refusal>>,
+    taken: Taken,
+    /// The places of those that were refused without the log, in order.
+    refused: Vec<(usize, Refusal)>,
 }
 
 impl Batch {
@@ -41,30 +36,27 @@ impl Batch {
 
     pub fn gather(hub: &Hub, desk: &Desk) -> Self {
         let began = Instant::now();
-        let Taken { submissions, stamps, runs, spare } =
-            desk.take(Self::full_size(hub), hub.view.load.rates.allowances(began));
-        Self { began, submissions, stamps, runs, spare, refused: Vec::new() }
+        let taken = desk.take(Self::full_size(hub), hub.view.load.rates.allowances(began));
+        Self { began, taken, refused: Vec::new() }
     }
 
     #[cfg(test)]
-    pub fn of(submissions: Vec<Submission>) -> Self {
-        let stamps = vec![Stamp::default(); submissions.len()];
-        Self {
-            began: Instant::now(),
-            submissions,
-            stamps,
-            runs: Vec::new(),
-            spare: 0,
-            refused: Vec::new(),
-        }
+    pub fn of(submissions: Vec<meterline_protocol::Submission>) -> Self {
+        let items = submissions.into_iter().map(|it| (it, Default::default())).collect();
+        let taken = Taken { items, ..Taken::default() };
+        Self { began: Instant::now(), taken, refused: Vec::new() }
     }
 
     pub fn len(&self) -> usize {
-        self.submissions.len()
+        self.taken.items.len()
     }
 
     pub fn is_full(&self, hub: &Hub) -> bool {
-        self.submissions.len() >= Self::full_size(hub)
+        self.len() >= Self::full_size(hub)
+    }
+
+    fn vouchers(&self) -> impl ExactSizeIterator<Item = &Voucher> {
+        self.taken.items.iter().map(|(submission, _)| &submission.voucher)
     }
 
     /// A slow machine is given a short window, and needs small batches for the same reason.
@@ -76,19 +68,19 @@ impl Batch {
     /// stays out of it: no state could change that verdict.
     pub fn check(&mut self, hub: &Hub, verifier: &mut Verifier) -> Bytes {
         let (ledger, this) = (hub.config.network.ledger, hub.config.hub);
-        let vouchers = || self.submissions.iter().map(|submission| &submission.voucher);
-        vouchers().for_each(|voucher| hub.view.directory.prefetch_signer(voucher.account.index));
-        let messages: Vec<_> =
-            vouchers().map(|v| Voucher::message(ledger, v.account, v.provider, v.total)).collect();
-        let signers: Vec<_> = vouchers()
-            .map(|voucher| match hub.view.directory.account(voucher.account.index) {
-                _ if voucher.account.hub != this => Err(Refusal::WrongHub { this }),
-                Some(account) => account.signer().map(Some).ok_or(Refusal::BadSignature),
-                None => Ok(None),
-            })
-            .collect();
+        let directory = &hub.view.directory;
+        let messages = Vec::from_iter(self.vouchers().map(|voucher| {
+            directory.prefetch_signer(voucher.account.index);
+            Voucher::message(ledger, voucher.account, voucher.provider, voucher.total)
+        }));
+        let signers = Vec::from_iter(self.vouchers().map(|Voucher { account, .. }| {
+            if account.hub != this {
+                return Err(Refusal::WrongHub { this });
+            }
+            directory.signer(account.index).map(|key| key.ok_or(Refusal::BadSignature)).transpose()
+        }));
         let mut checks = Vec::with_capacity(signers.len());
-        for ((voucher, message), signer) in vouchers().zip(&messages).zip(&signers) {
+        for ((voucher, message), signer) in self.vouchers().zip(&messages).zip(&signers) {
             if let Ok(Some(key)) = signer {
                 checks.push(Check { key, message, signature: &voucher.signature.0 });
             }
@@ -97,80 +89,87 @@ impl Batch {
         verifier.verify(&checks, &mut verdicts);
 
         let (mut verdicts, mut checked) = (verdicts.into_iter(), Vec::with_capacity(signers.len()));
-        let sort =
-            |((submission, &stamp), signer): ((&Submission, &Stamp), Result<Option<_>, _>)| {
-                let payment = Payment { stamp, ..submission.into() };
-                checked.push(match signer {
-                    Err(refusal) => return Some(refusal),
-                    Ok(None) if stamp.is_repeat => Checked::KeyUnknownRepeat((&payment).into()),
-                    Ok(None) => Checked::KeyUnknown(payment.account),
-                    Ok(Some(_)) if verdicts.next() == Some(true) => Checked::Signed(payment),
-                    Ok(Some(_)) => {
-                        hub.view
-                            .directory
-                            .account(payment.account)
-                            .inspect(|it| it.verify_signer());
-                        return Some(Refusal::BadSignature);
-                    }
-                });
-                None
-            };
-        self.refused = self.submissions.iter().zip(&self.stamps).zip(signers).map(sort).collect();
+        for (place, (item, signer)) in self.taken.items.iter().zip(signers).enumerate() {
+            let &(ref submission, (_, stamp)) = item;
+            let (account, payment) =
+                (submission.voucher.account.index, || Payment { stamp, ..submission.into() });
+            match signer {
+                Err(refusal) => self.refused.push((place, refusal)),
+                Ok(None) if stamp.is_repeat => {
+                    checked.push(Checked::KeyUnknownRepeat((&payment()).into()));
+                }
+                Ok(None) => checked.push(Checked::KeyUnknown(account)),
+                Ok(Some(_)) if verdicts.next() == Some(true) => {
+                    checked.push(Checked::Signed(payment()));
+                }
+                Ok(Some(_)) => {
+                    directory.verify_signer(account);
+                    self.refused.push((place, Refusal::BadSignature));
+                }
+            }
+        }
         Command::pack(&checked).into()
     }
 
     /// Answers batches that have come back from the log, with as few signatures as it may.
     pub fn answer_all(hub: &Hub, desk: &Desk, decided: impl Iterator<Item = (Self, Verdicts)>) {
-        let mut decided = decided.peekable();
-        while let Some((mut batch, mut verdicts)) = decided.next() {
-            while let Some((next, more)) = decided.next_if(|(next, more)| {
-                batch.len() + next.len() <= MOST_SIGNED_TOGETHER && more.voids == verdicts.voids
+        let (mut decided, mut together) = (decided.peekable(), Vec::new());
+        while let Some((batch, verdicts)) = decided.next() {
+            let (mut count, voids) = (batch.len(), verdicts.voids);
+            together.push((batch, verdicts));
+            while let Some(next) = decided.next_if(|(next, more)| {
+                count + next.len() <= MOST_SIGNED_TOGETHER && more.voids == voids
             }) {
-                batch.append(next);
-                verdicts.answers.extend(more.answers);
+                count += next.0.len();
+                together.push(next);
             }
-            batch.answer(hub, verdicts, desk);
+            Self::answer(hub, desk, &together);
+            together.clear();
         }
     }
 
-    fn append(&mut self, next: Self) {
-        self.submissions.extend(next.submissions);
-        self.refused.extend(next.refused);
-        self.runs.extend(next.runs);
-        self.spare += next.spare;
+    /// Each submission's answer, given the verdicts on those that went through the log.
+    fn answers(&self, verdicts: &Verdicts) -> impl Iterator<Item = Answer> {
+        let (mut refused, mut decided) = (self.refused.iter().peekable(), verdicts.answers.iter());
+        (0..self.len()).map(move |place| match refused.next_if(|(next, _)| *next == place) {
+            Some(&(_, refusal)) => Answer::Refused(refusal),
+            None => *decided.next().expect("the escrow answers every voucher"),
+        })
     }
 
-    /// Signs and sends the answers. `verdicts` come only from applying a committed entry, so no
+    /// Signs and sends the answers. Verdicts come only from applying a committed entry, so no
     /// receipt can be made for a voucher that a majority has not synced (R2).
-    fn answer(self, hub: &Hub, verdicts: Verdicts, desk: &Desk) {
-        desk.answered(self.len(), self.spare);
-        let voids = verdicts.voids;
-        let (leased, mut verdicts) = (hub.holds_lease(), verdicts.answers.into_iter());
-        let mut statements = Vec::with_capacity(self.submissions.len());
-        let answer = |(submission, refused): (&Submission, Option<Refusal>)| {
-            let answer = refused.map(Answer::Refused).or_else(|| verdicts.next());
-            match answer.expect("the escrow answers every voucher") {
-                Answer::Receipted(step) if leased => {
-                    let statement = step.statement(hub.config.network.ledger, &submission.voucher);
-                    statements.push(statement.hash());
+    fn answer(hub: &Hub, desk: &Desk, together: &[(Self, Verdicts)]) {
+        let batches = || together.iter().map(|(batch, _)| batch);
+        let (began, voids) = (together[0].0.began, together[0].1.voids);
+        let count = batches().map(Self::len).sum();
+        desk.answered(count, batches().map(|batch| batch.taken.spare).sum());
+        let (ledger, leased) = (hub.config.network.ledger, hub.holds_lease());
+        let (mut answers, mut statements) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        for (batch, verdicts) in together {
+            answers.extend(batch.vouchers().zip(batch.answers(verdicts)).map(|it| match it {
+                (voucher, Answer::Receipted(step)) if leased => {
+                    statements.push(step.statement(ledger, voucher));
                     Answer::Receipted(step)
                 }
-                Answer::Receipted(_) => Answer::Again,
-                answer => answer,
-            }
-        };
-        let answers: Vec<_> = self.submissions.iter().zip(self.refused).map(answer).collect();
-        let group = (!statements.is_empty()).then(|| Group::sign(&statements, &hub.key));
-        hub.tally.note(&answers, self.began.elapsed());
+                (_, Answer::Receipted(_)) => Answer::Again,
+                (_, answer) => answer,
+            }));
+        }
+        let hashes = Statement::hashes(statements.into_iter());
+        let group = (!hashes.is_empty()).then(|| Group::sign(&hashes, &hub.key));
+        hub.tally.note(&answers, began.elapsed());
 
         // Each client's statements lie together in the group, so they share a proof as well.
-        let (mut answers, mut run) = (answers.into_iter(), 0..0);
-        for Run { client, first, count } in self.runs {
-            let answers: Vec<_> = answers.by_ref().take(count).collect();
-            let receipts = answers.iter().filter(|answer| matches!(answer, Answer::Receipted(_)));
+        let (mut answers, mut run) = (&answers[..], 0..0);
+        let mut reply = Answers { first: 0, resent: false, answers: Vec::new(), proof: None };
+        for Run { client, first, count } in batches().flat_map(|batch| &batch.taken.runs) {
+            let own = answers.split_off(..*count).expect("the runs add up to the batch");
+            let receipts = own.iter().filter(|answer| matches!(answer, Answer::Receipted(_)));
             run = run.end..run.end + receipts.count();
+            own.clone_into(&mut reply.answers);
             let proof = group.as_ref().filter(|_| !run.is_empty()).map(|it| it.prove(run.clone()));
-            client.answer(first, answers, proof, voids);
+            reply = client.answer(Answers { first: *first, proof, ..reply }, voids);
         }
     }
 }
@@ -193,8 +192,7 @@ mod tests {
                 head.terms.lease_ms = lease_ms;
                 head.update_checksum();
             });
-            let batch = Batch { refused: vec![None], ..Batch::of(vec![submission]) };
-            batch.answer(&test.hub, verdicts, &Desk::new(64));
+            Batch::answer(&test.hub, &Desk::new(64), &[(Batch::of(vec![submission]), verdicts)]);
             let answered = test.hub.tally.read();
             assert_eq!((answered.receipted, answered.again), (receipted, again));
         }

@@ -16,8 +16,8 @@ use meterline_listener::{
     Allowances, Buffer, FairQueue, MAX_SPARE_WINDOW, Place, Rates, Reason, SenderId, Share,
 };
 use meterline_protocol::{
-    GroupProof, Submission,
-    hub::{Answer, Answers, Goodbye, Party, Reply, Stamp},
+    Submission,
+    hub::{Answers, Goodbye, Party, Reply, Stamp},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -39,7 +39,7 @@ const SLOW_DOWN_INTERVAL: Duration = Duration::from_millis(250);
 const UNSENT_BYTES: usize = 64 << 10;
 
 /// A submission's number on its connection, and its stamp.
-type Label = (u32, Stamp);
+pub type Label = (u32, Stamp);
 
 pub struct Desk {
     /// How many submissions one connection may have waiting. Those that the log has do not count,
@@ -58,7 +58,6 @@ struct DeskState {
     meter: Meter,
     /// How many the thread is waiting for.
     wanted: usize,
-    turn: Vec<(Submission, Label)>,
 }
 
 /// One connection, as the desk knows it.
@@ -108,8 +107,7 @@ pub struct Run {
 /// What one batch has taken from the desk.
 #[derive(Default)]
 pub struct Taken {
-    pub submissions: Vec<Submission>,
-    pub stamps: Vec<Stamp>,
+    pub items: Vec<(Submission, Label)>,
     /// Who sent them, in the same order.
     pub runs: Vec<Run>,
     /// How many of them came from the spare line.
@@ -125,7 +123,6 @@ impl Desk {
             queue: FairQueue::new(window / LONG_PART),
             meter: Meter::new(Instant::now()),
             wanted: 0,
-            turn: Vec::new(),
         };
         Self { window, state: Mutex::new(state), arrived: Notify::new() }
     }
@@ -175,15 +172,15 @@ impl Desk {
 
     /// Gives turns until `most` submissions are taken, or no more may go.
     pub fn take(&self, most: usize, allowances: Allowances<'_>) -> Taken {
-        let mut taken = Taken::default();
-        let DeskState { queue, seated, turn: items, .. } = &mut *self.state.lock();
-        taken.submissions.reserve_exact(most.min(queue.len()));
-        taken.stamps.reserve_exact(most.min(queue.len()));
+        let DeskState { queue, seated, .. } = &mut *self.state.lock();
+        let items = Vec::with_capacity(most.min(queue.len()));
+        let mut taken = Taken { items, ..Taken::default() };
         queue.cover_waiting(allowances, Instant::now());
-        while taken.submissions.len() < most
-            && let Some(turn) = queue.next_turn(most - taken.submissions.len(), allowances, items)
+        while let before = taken.items.len()
+            && before < most
+            && let Some(turn) = queue.next_turn(most - before, allowances, &mut taken.items)
         {
-            let client = &seated[&turn.sender];
+            let (client, items) = (&seated[&turn.sender], &taken.items[before..]);
             for run in items.chunk_by(|(_, (a, _)), (_, (b, _))| a.wrapping_add(1) == *b) {
                 taken.runs.push(Run {
                     client: client.clone(),
@@ -195,8 +192,6 @@ impl Desk {
             if turn.is_spare {
                 taken.spare += count;
             }
-            taken.stamps.extend(items.iter().map(|(_, (_, stamp))| *stamp));
-            taken.submissions.extend(items.drain(..).map(|(submission, _)| submission));
             // A relay's own queue advises its providers.
             if let Some(payer) = turn.hold_back.filter(|_| client.party != Party::Relay) {
                 client.reply(&client.place.hold_back(payer));
@@ -416,16 +411,17 @@ impl Client {
         })
     }
 
-    /// Answers the submissions from number `first` on. The hub has recorded so many `voids`.
-    pub fn answer(&self, first: u32, answers: Vec<Answer>, proof: Option<GroupProof>, voids: u64) {
+    /// Sends `answers`, and returns them for their memory. The hub has recorded so many `voids`.
+    pub fn answer(&self, answers: Answers, voids: u64) -> Answers {
         let mut state = self.state.lock();
-        let has_new_voids = replace(&mut state.voids, voids) < voids;
-        let count = answers.len();
-        if has_new_voids {
+        if replace(&mut state.voids, voids) < voids {
             self.put(&mut state, &Reply::Voids(voids));
         }
-        self.put(&mut state, &Reply::Answers(Answers { first, resent: false, answers, proof }));
-        state.in_flight -= count;
+        state.in_flight -= answers.answers.len();
+        let reply = Reply::Answers(answers);
+        self.put(&mut state, &reply);
+        let Reply::Answers(answers) = reply else { unreachable!("it was just made so") };
+        answers
     }
 
     pub fn reply(&self, reply: &Reply) {

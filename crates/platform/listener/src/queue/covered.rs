@@ -16,7 +16,7 @@ use super::{
 };
 use crate::rates::Allowances;
 
-/// An empty queue keeps room for this many submissions.
+/// An empty queue keeps its room if that is for no more submissions than this.
 const KEPT_ROOM: usize = 32;
 
 pub struct Covered<T> {
@@ -105,8 +105,9 @@ impl<T> Covered<T> {
         self.sorted.take_if(|sorted| sorted.len == 0);
         let count = (most - (out.len() - before)).min(self.unsorted.len());
         out.extend(self.unsorted.drain(..count));
-        if self.unsorted.is_empty() {
-            self.unsorted.shrink_to(KEPT_ROOM);
+        if self.unsorted.is_empty() && self.unsorted.capacity() > KEPT_ROOM {
+            // Shrinking it would copy it, and so would its next growth.
+            self.unsorted = VecDeque::new();
         }
     }
 }
