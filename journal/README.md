@@ -137,6 +137,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [One record of each move](decisions/record-of-a-move.md)
 - [The wallets: limits on a call, bills, and the binding to an origin](decisions/wallet-limits.md)
 - [The paying proxy](decisions/paying-proxy.md)
+- [One proxy for many providers](decisions/many-providers.md)
 - [A wallet's limits and names outlast it](decisions/lasting-budgets-and-keys.md)
 
 ### Testing and tools
@@ -151,6 +152,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [A load generator that is not the thing measured](decisions/bench-generator.md)
 - [Checking every answer without keeping every answer](decisions/bench-checker.md)
 - [A benchmark whose providers are really separate](decisions/separate-senders.md)
+- [A benchmark of paid calls](decisions/shop-benchmark.md)
 - [Local clusters that leave nothing behind](decisions/local-clusters.md)
 - [Watching a fleet](decisions/watching-a-fleet.md)
 - [How long the checks take](decisions/check-time.md)
@@ -173,6 +175,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 ## Measurements and reviews
 
 - [Where the time goes](measurements/where-the-time-goes.md)
+- [Where a paid call's time goes, before the work on it](measurements/paid-calls-baseline.md)
 - [The baseline, and what others do on the same machine](measurements/baseline.md)
 - [Speed against 2e0b9e42](measurements/speed-against-2e0b9e42.md)
 - [Earlier figures](measurements/earlier-figures.md), and [the runs before those](measurements/earlier-runs.md)
