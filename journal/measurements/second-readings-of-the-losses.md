@@ -40,7 +40,7 @@ The fixes for those finds had one more reading. It found [three faults of the hu
 | Unpaid work | Its daily bound held. It stays open for a gateway's death without running counts |
 | Receipts that nobody presents | Two gaps are closed. It stays open, since instances on one database can each give away the last fees within ten seconds |
 
-The check of the promises now lets a day pass at its end, which took about 0.1 s for each of its three looks. In its first run that line held for two payers with pledges. The same run, of seed 11 with 100 s of load and at a load average of about 100, broke B9 once, by a first call of 11.1 s. The check itself sent nothing for the first 3.1 s of those and stalled for 2.4 more, and the ledger was away from 5.4 s. That the machine caused it is not shown.
+The check of the promises now lets a day pass at its end, by three inquiries of each payer. From the first to the second took 0.05 s. In its first run that line held for two payers with pledges. The same run, of seed 11 with 100 s of load and at a load average of about 100, broke B9 once, by a first call of 11.1 s. The check itself sent nothing for the first 3.1 s of those and stalled for 2.4 more, and the ledger was away from 5.4 s. That the machine caused it is not shown.
 
 ## Replaced tests that are weaker
 
