@@ -184,3 +184,5 @@ The Rust tests, the scenarios and the interoperation tests now run without huge 
 | Fewer tests at once | The stage would be longer, and a stall of ten times fails a test whatever runs beside it |
 
 **Every call of Cargo built the benchmark and the program again,** for 1,450 s of CPU with their tests. The two crates share a build script, which asked to be run again whenever `build.rs` changed, and the benchmark's folder has no such file. Cargo counts a missing file as changed.
+
+**A disk that stayed dead after its power cut.** The next whole run failed one scenario with an I/O error on a file system that it had just mounted again. The kernel's log showed the shut-down file system living on for 60 s. All workers shared one namespace of mounts, and a scenario that gives a process its own name server copies that namespace, with every other worker's disks in it. `mount` then found the old loop device, and its dead file system. Each worker now has a namespace of its own.

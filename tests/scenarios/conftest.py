@@ -2,10 +2,12 @@
 
 import os
 import resource
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
+from file_systems import keep_mounts_private
 from fleet import Fleet
 from old_fleet import OldFleet
 from shop import Shop
@@ -32,6 +34,13 @@ def pytest_collection_modifyitems(config, items):
         if mark := item.get_closest_marker("xfail"):
             item.add_marker(pytest.mark.xfail(**mark.kwargs, raises=AssertionError), append=False)
     items[:] = longest_first(items, getattr(config, "workerinput", {}).get("workercount", 0))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_mounts():
+    """A scenario that makes a namespace would otherwise keep other workers' disks mounted through their power cuts."""
+    with suppress(SystemExit):  # Without the right to mount, the scenarios that need it are skipped.
+        keep_mounts_private()
 
 
 @pytest.fixture
