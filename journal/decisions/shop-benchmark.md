@@ -25,6 +25,8 @@ It also caught our own first mistake. The API took the call's id and length from
 
 ## What it lacks
 
+- The order of events is checked only for output that was billed. A stream that was cut with no bill counts as none, since its uncharged end is rightly spent again.
+- A sampled receipt is checked for its hub, its account and the root, but not against its own call's vouchers. Another of that payer's receipts would pass, and so would none.
 - Faults that cut a link or a disk's power, and the addition of a database.
 - The proxy, the SDKs and the facilitator as parties. Its wallets send no probes, so a paused gateway holds their requests for the whole pause, here 6 s.
 - TLS, and an API on another machine, where ports are not reused.
