@@ -29,17 +29,20 @@ A round goes the old way, in two steps, in these cases:
 
 ## Measured
 
-One caller made 550 calls one after another, and then 150 with pauses of 20 ms, through a real hub of three replicas. Every sync of the gateway and the hub slept 1 ms first. These are release builds in turns, on four cores of a machine whose other work kept its load at 110 to 200, so the rounds differ by half. "Before" is the commit before this change and catching up.
+One caller made 550 calls one after another, and then 150 with pauses of 20 ms, through a real hub of three replicas. Every sync of the gateway and the hub slept 1 ms first. These are release builds in turns, on four cores of a machine whose other work kept its load at 40 to 200, so one program's rounds differ by up to twice. "Before" is the commit before this change and catching up.
 
 | Round | Median wait in ms: `8765dfb2` | Before | With tails and the head start | Against `8765dfb2` | The same with pauses |
 |---|---|---|---|---|---|
 | 1 | 15.8 | 14.3 | 9.1 | 0.58 | 0.66 |
 | 2 | 14.6 | 17.7 | 11.1 | 0.75 | 0.71 |
 | 3 | 22.6 | 21.7 | 14.6 | 0.65 | 0.54 |
+| 4 | 28.0 | | 12.2 | 0.44 | 0.48 |
+| 5 | 12.7 | | 8.4 | 0.66 | 0.89 |
+| 6 | 24.1 | | 11.2 | 0.47 | 0.40 |
 
-**The floor was 0.6, and these runs do not show it to be met.** Four syncs against seven allow 0.57, and the aim of 0.4 needs fewer. Tails and the head start were not timed apart.
+**The floor was 0.6, and these runs do not show it to be met.** The quietest round of each program gives 0.66, and the lower ratios come from rounds in which the old program was disturbed. Four syncs against seven allow 0.57, and the aim of 0.4 needs fewer. Tails and the head start were not timed apart, and their cost in CPU and in the highest rate was not measured.
 
-On real processes, with one to six callers and syncs of 2 ms, 30 power cuts of the store's disk lost no answered call, and a tail completed the log at 5 of the restarts. `/var/tmp` kept its power there. The store's own tests cut that too.
+On real processes, with one to six callers and syncs of 2 ms, 30 power cuts of the store's disk lost no answered call, and a tail completed the log at 5 of the restarts. `/var/tmp` kept its power there. The store's own tests cut that too. A lone call that needs two orders, with syncs of 1.5 s, ended within 10 s in one run, where [it is expected to fail](../bugs/gateways/slow-syncs-add-up.md).
 
 ## Not built
 

@@ -50,3 +50,16 @@ The check of the promises now lets a day pass at its end, by three inquiries of 
 - The test of moves in turn no longer keeps the validators away. That case is a part of the restored group's remainder.
 - Nothing shows any more that credit which 0.2.0 left undated is refunded, since that test ran an old instance on the new database.
 - A retry may now get 409 for 30 s in one test, where a lease is 6 s.
+
+## Catching up
+
+[Credit in the attempt id](../decisions/credit-in-the-attempt-id.md) and [the tails](../decisions/a-rounds-syncs-at-once.md) had one reading, with no attempt on real processes. It found no fault in their code.
+
+| Question | Verdict |
+|---|---|
+| Credit that was spent after the last voucher, and a voucher that lands late | Accepted as limits |
+| A lost store and a frozen hub | Accepted only where the replicas are gone. The test of that bound keeps them running, and allows three calls, which any outcome passes |
+| A lost store and another hot key | Accepted for a key that is lost or stolen, and refused for a routine change |
+| An old copy of a store that runs on and is overtaken | Accepted, given the rule that a sale with a voucher waits for no anchor. That entry is now a limit |
+| The scenarios of mixed stores, whose gateway now runs beside `accept` | As strict as before |
+| The promise that no answer leaves unpaid, which now allows a lost store's last credit | Accepted, and weaker than it need be: it allows each call that a fault ever struck in the lost store, and not only those unconfirmed at the last voucher |
