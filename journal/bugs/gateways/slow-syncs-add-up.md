@@ -14,3 +14,5 @@ Seed 910231 for 420 s had 24 such waits in four bursts, and the longest was 13.7
 **One order can be enough.** With syncs of 1.5 s, one call in twenty took 10.1 to 10.8 s in 5 of 108 runs on a loaded machine, and in 3 of 60 with `e3173b92`. Where its replies were seen, it had one order, and got its answer with no receipt. So a parallel call's voucher had overtaken its own, and by reading it then waits for the store once more. Sending a pair's vouchers in order after a shared round should cure that. It has not been tried.
 
 Tests, expected to fail: `test_a_call_that_needs_a_second_order_outlasts_no_10_s_of_slow_syncs`, and now and then `test_a_gateway_whose_syncs_are_slow_answers_within_10_s` with 1.5 s. The latter had to pass until this was found.
+
+**Later.** A round that overlaps no other now [takes one sync's time](../../decisions/a-rounds-syncs-at-once.md), and both tests passed in a whole run of the check. The test of 1.5 s still failed in one of three runs on a loaded machine. Overlapping rounds take two syncs as before, so the entry stays open.
