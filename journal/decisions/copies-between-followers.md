@@ -97,3 +97,7 @@ Two older tests of a narrow leader put all clients at one follower, and can now 
 - An entry is still joined once at the leader and once at each follower. All of Raft's copying was 2% of a hub.
 - A follower whose link is too narrow for copies has late commands for a moment after each pause. It had none before.
 - With a follower down, the leader sends the other one everything, its own commands included, as before.
+- A second reader found no fault of safety, and three that cost time. None is fixed:
+  - An origin that dies with a copy still in its queue holds the only other follower of three for about 50 ms. Writing the copy first makes that rare, and not impossible.
+  - The wait for a copy is in real time. A follower whose thread was stalled can give up on one that is in its socket, and so earn a pause. That may be why the run on starved cores gave 93 bytes.
+  - A replica that leads again may begin with a pause that is left from its last tenure.
