@@ -35,6 +35,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [Intake: one pipeline a thread, answers in order](decisions/intake.md)
 - [Busy threads work on a beat](decisions/beats.md)
 - [Several signatures at once, with a table for each key](decisions/signature-verifier.md)
+- [Limbs of 52 bits, and a shorter way through intake](decisions/verifier-in-vectors.md)
 - [After an audit of the signatures](decisions/signature-audit.md)
 - [The deciding thread: from about 480 ns a voucher to 140](decisions/deciding-thread.md)
 - [How the escrow holds 50 million pairs](decisions/escrow-layout.md)
