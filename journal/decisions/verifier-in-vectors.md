@@ -36,7 +36,7 @@ The rows of forgeries had 20,000 keys, and lack the last change below. A lone ch
 - **Limbs of 52 bits.** IFMA splits a product there and ignores a factor's top 12 bits, so nothing is doubled or masked. An addition of eight points has about 670 vector operations, for about 810 by count.
 - **The sum's sign.** Subtracting an addend swaps two of its parts, which took 50 scalar instructions for the lanes' addresses. P - Q is -(-P + Q), so ten masked negations do instead.
 - **Large tables** are freed by `crossbeam-epoch`. The lock had cost two locked writes to the key's cache line for each check, and a fifth of all checks may be one payer's. For the same reason a key's uses are counted only up to 256 a second. With two threads checking, 25,600 replacements left the process at 22 MB, as after 6,400. The gain between cores was not timed.
-- **The proof** now lets a backend's limbs have any width, and high bits that mean nothing. It also covers `loose`, and takes 40 to 50 s of CPU.
+- **The proof** now lets a backend's limbs have any width, and high bits that mean nothing. It also covers `loose`. Side by side on a busy machine, the old proof took 121.0 s of CPU and the new one 121.5. Earlier runs of the new one took 40 to 50 s.
 
 ## What did not help
 
