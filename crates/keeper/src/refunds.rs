@@ -26,7 +26,7 @@ pub use meterline_orders::{MIN_REFUND, OpenRefund, Transfer};
 use meterline_payments::Unavailable;
 use meterline_protocol::{
     AccountId, Amount, Height, HubId, PublicKey,
-    ledger::{Action, BLOCK_INTERVAL, Failure, Rejection, Repaid, Repayment, TransactionId},
+    ledger::{Action, BLOCK_INTERVAL, Failure, MAX_REPAID, Rejection, Repaid, Repayment, TransactionId},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -95,7 +95,7 @@ pub enum Obstacle {
     )]
     Unanchored(PublicKey),
     #[error(
-        "signer {0} has had refunds that the ledger has not counted: the payee can allow that with \
+        "the ledger's counts for signer {0} lack earlier refunds, or are full: the payee can run \
          `meterline float --unlock-counts`"
     )]
     Uncounted(PublicKey),
@@ -393,11 +393,16 @@ impl Keeper {
         let (mut steps, is_locked) = (Vec::new(), self.hubs.float().await?.has_locked_counts);
         for (signer, refund, account, amount, proof) in transfers {
             steps.push(async move {
-                let (counts, row) = (self.repaid(signer, origin).await?, &refund.row);
+                let mut counts = self.client().ledger().repaid(provider, signer).await?;
+                let (is_full, row) = (counts.len() >= MAX_REPAID, &refund.row);
+                counts.retain(|it| it.origin == origin);
                 if !row.news_in(&counts).is_empty() {
                     return Ok(());
                 }
-                if is_locked && !earlier::is_counted(&counts, account, row.paid_for(account)) {
+                let has_room = !is_full
+                    || counts.iter().any(|it| [account, Repaid::OTHERS].contains(&it.account));
+                let is_counted = earlier::is_counted(&counts, account, row.paid_for(account));
+                if is_locked && !(has_room && is_counted) {
                     return Err(Obstacle::Uncounted(signer));
                 }
                 // Another copy may have sold this credit, and only the signer's hubs would know.

@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "AMOUNT", group = "change")]
     target: Option<Amount>,
     /// As the payee: let a gateway have refunds counted that the ledger has not seen, as those of
-    /// release 0.2.0. It then locks the counts again
+    /// release 0.2.0. Its next start locks the counts again
     #[arg(long, group = "change")]
     unlock_counts: bool,
 }

@@ -136,9 +136,10 @@ impl Book {
         Ok(Effect::LockSet { provider, is_locked })
     }
 
+    /// It is `None` if the provider has no float.
     #[inline(never)]
-    pub(super) fn has_locked_counts(&self, provider: ProviderId) -> bool {
-        self.floats.all.get(&provider).is_some_and(|it| it.has_locked_counts)
+    pub(super) fn has_locked_counts(&self, provider: ProviderId) -> Option<bool> {
+        self.floats.all.get(&provider).map(|it| it.has_locked_counts)
     }
 
     #[inline(never)]

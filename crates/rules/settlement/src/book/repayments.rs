@@ -59,16 +59,14 @@ impl Book {
         if !is_current || before < counted {
             return Err(Failure::AlreadyRepaid);
         }
-        if self.has_locked_counts(provider) {
-            if before > counted || amount == Amount::ZERO {
+        match self.has_locked_counts(provider) {
+            Some(true) if before > counted || amount == Amount::ZERO => {
                 return Err(Failure::CountsLocked);
             }
-            // Only a thief makes up so many stores, and it must not keep the true one out.
-            if let Some(oldest) = counts.iter().position(|it| it.origin != origin)
-                && counts.len() >= MAX_REPAID
-            {
-                counts.remove(oldest);
-            }
+            // Only a thief makes up so many stores. A count that is dropped may be a true one, so that
+            // waits until the payee has unlocked them.
+            Some(false) if counts.len() >= MAX_REPAID => drop_a_shared_count(&mut counts, origin),
+            _ => {}
         }
         // With no amount, it only counts what went back by plain transfers.
         let fee = if amount > Amount::ZERO { self.head.terms.fee } else { Amount::ZERO };
@@ -83,5 +81,15 @@ impl Book {
         self.repaid.insert((repayment.provider, counted.signer), counted.counts);
         let last = &mut self.providers[&repayment.provider].last_store;
         *last = Some(repayment.position).max(*last);
+    }
+}
+
+/// Drops the least of another origin's counts that accounts share. A full table has many of those.
+#[inline(never)]
+fn drop_a_shared_count(counts: &mut Vec<Repaid>, origin: u64) {
+    let shared = (0..counts.len()).filter(|&at| counts[at].account == Repaid::OTHERS);
+    let least = shared.filter(|&at| counts[at].origin != origin).min_by_key(|&at| counts[at].total);
+    if let Some(at) = least {
+        counts.remove(at);
     }
 }

@@ -200,17 +200,23 @@ fn a_thief_of_the_hot_key_bars_no_refund_once_that_key_is_replaced() {
 }
 
 #[test]
-fn stores_that_a_thief_makes_up_leave_room_for_the_true_one() {
+fn stores_that_a_thief_makes_up_drop_no_true_count_and_the_payee_can_make_room() {
     let (mut book, leaves) = after_sales(book());
     act(&mut book, RICH, fund(500)).unwrap();
-    for origin in 100..100 + MAX_REPAID as u64 {
-        let theft = repay(book.ledger(), HOT, first_of(origin, 0, 0));
-        act(&mut book, THIEF, theft).unwrap();
-    }
-    assert_eq!(refund(&mut book, &leaves, first_of(1, 0, 20)), Err(Failure::Overflow));
     act(&mut book, HOT, lock(true)).unwrap();
     refund(&mut book, &leaves, first_of(1, 0, 20)).unwrap();
-    assert_eq!(refund(&mut book, &leaves, first_of(1, 0, 20)), Err(Failure::AlreadyRepaid));
+    for origin in 100..100 + MAX_REPAID as u64 {
+        let theft = repay(book.ledger(), HOT, first_of(origin, 0, 1));
+        let is_full = origin == 99 + MAX_REPAID as u64;
+        assert_eq!(act(&mut book, RICH, theft).err(), is_full.then_some(Failure::Overflow));
+    }
+    assert_eq!(refund(&mut book, &leaves, first_of(2, 0, 20)), Err(Failure::Overflow));
+    act(&mut book, PAYEE, lock(false)).unwrap();
+    refund(&mut book, &leaves, first_of(2, 0, 20)).unwrap();
+    for origin in [1, 2] {
+        let repeated = refund(&mut book, &leaves, first_of(origin, 0, 20));
+        assert_eq!(repeated, Err(Failure::AlreadyRepaid));
+    }
 }
 
 #[test]
