@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 import zlib
+from base64 import b64decode, b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from http.client import HTTPConnection, HTTPException
@@ -107,6 +108,30 @@ def test_each_wallets_stream_is_paid_for_and_whole_behind_a_hop_that_waits_for_i
         hop.shutdown(), hop.server_close()
     assert [(it.count('"word"'), "padding" in it) for it in texts] == [(600, False)] * len(cases)
     assert within(10, lambda: charged(fleet) == 9003 * len(cases))
+
+
+def test_the_proxy_pays_no_stream_ahead_at_a_site_that_has_since_sent_a_false_bill(fleet):
+    class Lying(Hop):
+        def send_header(self, name, value):
+            if name.lower() == "payment-response" and "bill" in (said := json.loads(b64decode(value)))["extra"]:
+                said["extra"]["bill"]["charged"] = "99999"
+                value = b64encode(json.dumps(said).encode()).decode()
+            super().send_header(name, value)
+
+    fleet.launch()
+    with ThreadingHTTPServer((fleet.host, 8080), Lying) as hop, ThreadPoolExecutor() as threads:
+        hop.gateway, hop.kind, hop.has_compressed = f"{fleet.host}:8402", "hoarder", False
+        hop.url = f"http://{fleet.host}:8080"
+        Thread(target=hop.serve_forever, daemon=True).start()
+        gate = Gateway(fleet).start(f'origins = ["{hop.url}"]\npayment_timeout_s = 25\n{MODEL}')
+        send = sender(fleet, hop, "proxy")
+        stream = threads.submit(send, CHAT, {**QUESTION, "stream": True})
+        until("the stream", lambda: gate.api.seen)
+        require("false_bill" in send(CHAT, QUESTION)[1])
+        paid = fleet.spent()
+        assert isinstance(stream.exception(), httpx2.TransportError)
+        hop.shutdown()
+    assert fleet.spent() == paid
 
 
 def stream_through(fleet, kind):

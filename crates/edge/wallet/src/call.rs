@@ -121,7 +121,8 @@ impl<T: Transport> Call<T> {
 
     async fn watching<B>(&self, has_head: bool, read: impl Future<Output = B>) -> B {
         let is_stream = self.priced.as_ref().is_some_and(|it| it.streams);
-        let mut watch = pin!(self.payer().watch_for_a_hop(&self.transport, has_head));
+        let origin = &self.request.origin;
+        let mut watch = pin!(self.payer().watch_for_a_hop(&self.transport, origin, has_head));
         let mut read = pin!(read);
         poll_fn(|context| {
             let polled = read.as_mut().poll(context);

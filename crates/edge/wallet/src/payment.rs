@@ -4,7 +4,10 @@
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use http::header::HeaderValue;
-use meterline_billing::x402::{self, Payload};
+use meterline_billing::{
+    Origin,
+    x402::{self, Payload},
+};
 use meterline_orders::Order;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -176,18 +179,23 @@ impl Payer {
 
     /// If a hop holds the stream back, with its needs, this pays all that it may cost. It must be
     /// dropped once any of the response comes.
-    pub async fn watch_for_a_hop(&self, via: &impl Transport, has_head: bool) -> Infallible {
+    pub async fn watch_for_a_hop(
+        &self,
+        via: &impl Transport,
+        origin: &Origin,
+        has_head: bool,
+    ) -> Infallible {
         loop {
             via.watch(HELD_BACK).await;
             // It is boxed, or the state of this rare step would be part of every read.
-            if Box::pin(self.pay_ahead(via, has_head)).await {
+            if Box::pin(self.pay_ahead(via, origin, has_head)).await {
                 return pending().await;
             }
         }
     }
 
     /// Returns whether the stream is held back.
-    async fn pay_ahead(&self, via: &impl Transport, has_head: bool) -> bool {
+    async fn pay_ahead(&self, via: &impl Transport, origin: &Origin, has_head: bool) -> bool {
         let is_awaited = |it: Purchase| {
             it.limit < it.reserve() && (has_head || (it.is_in_doubt && !it.has_begun))
         };
@@ -199,7 +207,7 @@ impl Payer {
         }
         // With no head yet, the call may only just have begun.
         via.watch(if has_head { WAKING } else { HELD_BACK }).await;
-        if !is_awaited(self.purchase()) {
+        if !is_awaited(self.purchase()) || self.wallet.check_origin(origin).is_err() {
             return false;
         }
         let before = self.purchase().limit;
