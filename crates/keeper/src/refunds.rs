@@ -26,7 +26,9 @@ pub use meterline_orders::{MIN_REFUND, OpenRefund, Transfer};
 use meterline_payments::Unavailable;
 use meterline_protocol::{
     AccountId, Amount, Height, HubId, PublicKey,
-    ledger::{Action, BLOCK_INTERVAL, Failure, MAX_REPAID, Rejection, Repaid, Repayment, TransactionId},
+    ledger::{
+        Action, BLOCK_INTERVAL, Failure, MAX_REPAID, Rejection, Repaid, Repayment, TransactionId,
+    },
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
