@@ -35,7 +35,8 @@ The fixes for those finds had one more reading. It found [three faults of the hu
 | Part | Verdict, by reading |
 |---|---|
 | The seven limits' old tests, which demanded the impossible | Each keeps a passing test of its bound. Two became such tests, and five are gone |
-| [A call's place](../bugs/wallets/stall-loses-a-calls-place.md), [paying ahead](../bugs/gateways/hop-that-waits-for-a-whole-answer.md), and the provider's side of [the lock](../bugs/refunds/thief-inflates-a-count.md) | No fault. The ledger's side of the lock had no second reader |
+| [A call's place](../bugs/wallets/stall-loses-a-calls-place.md), [paying ahead](../bugs/gateways/hop-that-waits-for-a-whole-answer.md), and the provider's side of [the lock](../bugs/refunds/thief-inflates-a-count.md) | Two faults, both fixed. A full table of counts could drop the true store's, and the proxy paid ahead at a site that had sent a false bill. The fixes had no further reading |
+| [Catching up](../decisions/credit-in-the-attempt-id.md), and the gateway's loops and shared connections | No fault. On real processes, a new store that was killed six times among eight inquiries gave its payer the last credit once. A gateway that was killed five times under six clients' `POST`s charged exactly the 715 that were answered |
 | Padded reasoning | **Accepted as a limit,** with two provisos that its entry states |
 | Unpaid work | Its daily bound held. It stays open for a gateway's death without running counts |
 | Receipts that nobody presents | Two gaps are closed. It stays open, since instances on one database can each give away the last fees within ten seconds |

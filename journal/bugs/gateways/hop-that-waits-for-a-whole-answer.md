@@ -15,6 +15,8 @@ Behind a proxy that waits for a whole answer, or buffers over 64 KiB, a stream's
 
 A gateway writes to a stream at least every 15 s. So after 18 s in which its program has waited in vain, a wallet asks by an order that pays nothing whether the call runs. If it does, and the silence lasts, the wallet raises the limit to the most that the stream may cost, as far as its ceiling and budgets allow. What is not used is credit. It waits 2 s more for a gateway that has just woken, and with no head yet 18 s, since the call may only just have begun.
 
-That must fit into the gateway's time to pay, which is 60 s unless its provider has lowered it or it is short of connections.
+A second reader found that the proxy did that even after the site had sent a false bill. `test_the_proxy_pays_no_stream_ahead_at_a_site_that_has_since_sent_a_false_bill` holds the cure.
+
+The waits must fit into the gateway's time to pay, which is 60 s unless its provider has lowered it or it is short of connections.
 
 `test_each_wallets_stream_is_paid_for_and_whole_behind_a_hop_that_waits_for_its_end` replaces the marked test. It has all four transports and both kinds of hop, where that had one of each, and the default time to pay, where that had 20 s.
