@@ -15,7 +15,7 @@ A group signs an **anchor**, which names a committed entry and [its run](guard-o
 | A mere restart serves if nobody answers, as before | The model loses an anchored entry that way, once the machines that a group has left return |
 | Count the starting replica in the running majority | The model loses an anchored entry with three replicas, and with five |
 | Only validators keep the ledger's anchor | Built first. A review showed that it lost what the old check had: with validators away, a restored ledger served beside a hub that had read later blocks. Hubs now keep it too |
-| Hubs stand in only while a set of validators takes no anchor | Built second, so that a sound fleet had no further traffic. The rule for when they were needed had [three faults](../bugs/replicas/hub-restored-with-its-machines.md), and a ledger that was restored with its validators still served. To delete it costs each replica of 16 hubs one connection, and one small file for each block |
+| Hubs stand in only while a set of validators takes no anchor | Built second, so that a sound fleet had no further traffic. The rule for when they were needed had [three faults](../bugs/replicas/hub-restored-with-its-machines.md), and a ledger that was restored with its validators still served. To delete it costs each replica of 16 hubs one connection, and one small file for each block. That file is replaced by a rename, with two syncs on the log's disk, whose effect on the p99 was not measured. A write in place would need two slots, so that a power cut cannot tear the only one |
 | The public proof listener carries anchors | A flood could then hold a start back. They use the peer listener, which the ledger must now reach |
 | An anchor before each offer of a root | Any replica makes offers, so it needs a call to the leader. A hub still stops at a root that it lacks. Not built |
 
@@ -36,7 +36,7 @@ Each try at a start used to poll the peers, then dial every keeper, and wait for
 - A replica that stalled between the two steps could be shown an anchor that its peers had committed since. It was refused until its next try, and told its operator that its disk was old.
 - Once most disks counted as old, the barrier never asked again.
 
-Now `anchor::readings` reads every keeper four times a second for as long as the start lasts, and a try only judges what has been read. An objection is noted only if it was read before that try's polls. Only the third fault has a test. The first costs only time, and we could not provoke the second.
+Now `anchor::readings` reads every keeper four times a second for as long as the start lasts, and a try only judges what has been read. An objection is noted only if it was read before that try's polls. A reading counts until its keeper has been silent for 15 s. That is safe, since it was taken after this start began, and the leader swaps every anchor before the group answers. Only the third fault has a test. The first costs only time, and we could not provoke the second.
 
 **Stalls.** We suspected anchors when a check failed on a host that stalled. A throw-away test killed a whole fleet of three and three replicas and four validators again and again for 70 s, with a loss of memory half of the time, and timed each start. It paused processes meanwhile, and no disk.
 
@@ -69,6 +69,7 @@ The story `snapshots` takes any set of replicas and validators back to snapshots
 It deals no restore within the limit. So where a hub loses a majority, only as many validators go back to that same moment as leave a sound one in every quorum. The others go back to 8 s later. A ledger may go back with all validators, since its hubs then know.
 
 Its first form restored at most one validator. That passed 550 fresh seeds, and `faults` passed 350.
+The present form passed 250 fresh seeds at `44c551e6`, beside 103 of `faults`, 51 of `amnesia`, 50 of `dead-hub` and 49 of `restore`, from 7,100,000 on. **The 5,000 that were wanted have not been run.** A seed takes about 7 s of CPU in a debug build. One of the usual seeds, reshuffled, found [a bug of the ledger's](../bugs/ledger/stopping-replica-dismisses-hubs.md).
 
 Anchors hid three planted bugs from the simulation, since they refuse the same starts and leaders. Those are now caught in groups with no anchors, or by a forced restore.
 
