@@ -96,6 +96,6 @@ The queue of covered queries now holds 16,384, and denies those that have waited
 
 **That is not the only cause.** The run with 8,000 senders showed no handshakes at the hub. There the relay, with a third more work, took nearly a second to get over a stall.
 
-**An anchor itself cost the hub about 7 µs,** over its three replicas, by the growth of the symbols that it uses. At one for 13 vouchers that is 0.5 µs a receipt. About a fifth was two verifications of the head's checksum, which only a denial now makes.
+**An anchor itself cost the hub about 7 µs,** over its three replicas, by the growth of the symbols that it uses. At one for 13 vouchers that is 0.5 µs a receipt. About a fifth was two verifications of the head's checksum, which only a denial now makes. A second reader saw that this left an unverified copy as the only bar to an anchor at a frozen hub. So the escrow refuses that too, which also covers a replica whose copy lags.
 
 **An anchor does not ride in a voucher's frame.** It follows its sale's commit, so it would have to wait for the next voucher. In `market.toml` the provider of rank k has about 41,000 / k a second. Only the first 4,000 have one within 100 ms, and they send a seventh of the anchors. To save most packets it would have to wait a second, which doubles what an old copy can lack.

@@ -78,7 +78,7 @@ pub async fn keep(hub: &Hub, keep: Keep) -> Result<Vec<Anchor>, Denied> {
     match kept.await {
         Ok(Kept::Yes) => Ok(Vec::new()),
         Ok(Kept::Instead(held)) => Ok(vec![held]),
-        Ok(Kept::UnknownProvider) | Err(_) => Err(Denied::Again),
+        Ok(Kept::UnknownProvider | Kept::HubEnded) | Err(_) => Err(Denied::Again),
     }
 }
 

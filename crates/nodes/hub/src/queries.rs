@@ -80,7 +80,6 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
 /// denial does that. Any other answer comes from the log, whose results are compared (R8).
 async fn keep_anchor(hub: &Hub, keep: Keep) -> Result<Finding, Denied> {
     if hub.view.head.borrow().has_ended() {
-        // Nobody waits for a frozen hub, so an anchor there would stop no copy.
         return Err(if hub.view.verified_head().frozen { Denied::Frozen } else { Denied::Again });
     }
     if !hub.replica.status().borrow().is_anchored {

@@ -22,6 +22,8 @@ pub enum Kept {
     Yes,
     Instead(Anchor),
     UnknownProvider,
+    /// Nobody waits for a hub that has ended, so an anchor there would stop no copy.
+    HubEnded,
 }
 
 impl Escrow {
@@ -33,6 +35,9 @@ impl Escrow {
 
     pub(crate) fn keep_anchor(&mut self, keep: &Keep) -> Kept {
         let &Keep { provider, part, anchor, .. } = keep;
+        if self.head.has_ended() {
+            return Kept::HubEnded;
+        }
         if provider.0 >= self.providers.len() {
             return Kept::UnknownProvider;
         }

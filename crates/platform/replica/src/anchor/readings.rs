@@ -1,7 +1,8 @@
 //! Reads every keeper's anchor again and again, for as long as a start lasts.
 //!
 //! That goes on beside the polls of the peers. So a keeper that hangs delays neither the others nor
-//! a running majority, and has its time only once.
+//! a running majority, and has its time only once. Its last reading counts until its link times out.
+//! That is safe: it was taken after this start began, and the leader swaps it before the group answers.
 
 use std::{collections::BTreeMap, convert::Infallible, future::pending, io};
 

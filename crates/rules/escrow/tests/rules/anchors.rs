@@ -4,6 +4,7 @@ use meterline_escrow::{Applied, Command, Delta, Kept, Restore};
 use meterline_protocol::{
     ProviderId,
     anchor::{Anchor, Keep, MAX_STORES, Part},
+    feed::Event,
 };
 
 use crate::{Hub, PROVIDERS, checkpoints::Saved};
@@ -38,6 +39,15 @@ fn only_a_run_that_has_read_the_present_anchor_replaces_it() {
         assert_eq!(keep(&mut hub, (0, 0), new, old), kept, "{why}");
     }
     assert_eq!(keep(&mut hub, (PROVIDERS, 0), anchor(1, 1), None), Kept::UnknownProvider);
+}
+
+#[test]
+fn an_anchor_that_follows_a_freeze_in_the_log_is_not_kept() {
+    let mut hub = Hub::with_deposits(&[]);
+    assert_eq!(keep(&mut hub, (0, 0), anchor(1, 1), None), Kept::Yes);
+    hub.block(vec![Event::Frozen]);
+    assert_eq!(keep(&mut hub, (0, 0), anchor(1, 2), None), Kept::HubEnded);
+    assert_eq!(hub.escrow.anchors(ProviderId(0), Part(0)).last(), Some(anchor(1, 1)));
 }
 
 #[test]
