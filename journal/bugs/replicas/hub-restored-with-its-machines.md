@@ -13,7 +13,7 @@ A hub stopped once it read a root that it lacked, but served until then, for up 
 - Validators keep [anchors](../../decisions/anchors-of-groups.md) in each group's log, and a start that lacks one stores nothing and does not serve. That covers a ledger that hears no hub, and folders that a move left on running machines.
 - Every link shows its newest receipt first on each connection. The hub checks its own signature, and the log decides whether it is lacking, so neither a stranger nor a lagging replica can stop a sound hub.
 
-**What is left, and why no fix is possible.** Take the machines that a receipt waits for. To restore them to just before that receipt leaves the same bytes, on every machine of the fleet, as a power cut at that moment. So a fleet that returns from a power cut by itself also serves that copy. To await validators too would only move the limit to a larger set of machines, and end the promise that receipts need none.
+**What is left, and why no fix is possible.** Take the machines that a receipt waits for. To restore them to just before that receipt leaves the same bytes, on every server of the fleet, as a power cut at that moment. Only the receipt's holder knows better, and it may be away. So a fleet that returns from a power cut by itself also serves that copy. To await validators too would only move the limit to a larger set of machines, and end the promise that receipts need none.
 
 **The bound.** A leader anchors its newest commit once a second. So the copy lacks at most 2 s, or the time in which no quorum of validators saved an anchor. A hub's harm ends at the first connection of a provider or relay with a later receipt, and each provider loses at most its cap. A relay can delay that word by 20 s, or lose it if over 1,000 providers connect at once. 
 A ledger has several sets of keepers, and waits for only one set of validators, so that no dead hub holds it back. Its copy lacks at most 2 s too if one of its first 16 live hubs or 16 sets of validators was reachable and answers at its start, and otherwise the time in which those that do answer were cut off. It stops when another returns.
@@ -30,3 +30,8 @@ A snapshot from before the first root lists no validator that is known to run. I
 | A hub that was away at a leader's first try was not asked again while validators were fresh. So a restored ledger went on serving when the only hub that knew better returned | `test_a_restored_ledger_stops_when_the_only_hub_that_knows_returns` |
 | Each leader gave validators 2 s afresh, so a run of elections left the hubs with no anchor | `test_elections_do_not_put_off_the_anchor_that_a_hub_keeps` |
 | A hub kept a void anchor after `member adopt`. If it answered first after a power cut, the ledger was refused and never asked again. A refused start now goes on reading, and a later era ends its refusal | `test_a_void_anchor_at_a_hub_holds_the_ledger_back_only_until_validators_answer` |
+
+**Why it is still open.** A second reading accepted the proof and the tests of its bound, for a window of some length. The 2 s are a choice. But the proof does not cover two other bounds above, which could be lifted, and which have no test:
+
+- Only the first 16 live hubs, and 16 sets of validators, keep the ledger's anchor. A later hub that is up, and has read later blocks, does not stop a restored ledger.
+- A relay delays a provider's receipt by up to 20 s, or loses it if over 1,000 connect at once, although its holder is there.
