@@ -422,6 +422,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A replica that computed wrongly, as from bad memory, gave wrong receipts for about a quarter of a second](replicas/k20-wrong-answers-before-the-audit.md) | An answer waits for a majority to apply its entry, which is about one more round trip between replicas for the leader's clients; each replica keeps one more link to each peer, and sends it a digest for each entry; the effect on speed was not measured. |
 | [A hub of one replica could drop its last confirmed commit in silence](replicas/k21-last-commit-of-one.md) | A group of one syncs twice for each commit, so its answers wait for one more sync; that was not measured, and larger groups are unchanged. |
 | [A short lack of descriptors aborts all of a hub's replicas](replicas/lack-of-descriptors-aborts-a-hub.md) | none |
+| [An old disk counted as intact if its peers had been refused first](replicas/late-old-disk-counts-as-intact.md) | a replica may say up to 1.5 s later that it waits for its operator. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](replicas/leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
 | [A learner counts itself as a spare replica](replicas/learner-counts-as-a-spare.md) | None. |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](replicas/log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |

@@ -7,7 +7,7 @@ import pytest
 
 from disks import records_of
 from fleet import PORTS, VALIDATORS, until, within
-from test_corroboration import LEDGER, serves
+from test_corroboration import LEDGER, reboot, serves
 from test_replaced_disks import HUB, adopt, awaits_operator, data
 from test_restored_machines import LONG_EPOCH_MS, has_stopped, is_comparing, lose_memory, snapshot
 
@@ -143,7 +143,8 @@ def test_a_ledger_of_yesterday_is_not_taken_for_unfounded_after_power_cuts(fleet
     assert not any("over a day old" in fleet.log(node) for node in LEDGERS)
 
 
-def test_a_waiting_hub_does_not_go_on_from_only_one_of_its_newest_disks(fleet):
+@pytest.mark.parametrize("late", [[], HUB[1:2]], ids=["together", "one after its peers were refused"])
+def test_a_waiting_hub_does_not_go_on_from_only_one_of_its_newest_disks(fleet, late):
     fleet.launch(replicas=3)
     restore = snapshot(fleet, HUB)
     fleet.accept(90)
@@ -153,6 +154,9 @@ def test_a_waiting_hub_does_not_go_on_from_only_one_of_its_newest_disks(fleet):
     restore()
     fleet.start(*HUB)
     until("the validators' objection", lambda: awaits_operator(fleet, HUB))
+    if late:
+        reboot(fleet, late)
+        until("its wait", lambda: awaits_operator(fleet, HUB))
     first()
     fleet.start(HUB[0], *LEDGER)
     assert within(30, lambda: awaits_operator(fleet, HUB))

@@ -278,15 +278,15 @@ async fn try_for_floor(node: &Node, attempt: Attempt<'_>) -> io::Result<(Step, V
     let step = if fence_predecessors(node, &round) { step } else { Step::Wait };
     let has_a_way = step.has_a_way();
     let (step, forked) = fork::check(node, &round, step).await;
+    if step == Step::MajorityLost {
+        attempt.reconsider(&round).await;
+    }
     {
         let mut adoption = node.adoption.lock();
         adoption.has_forked = !forked.is_empty();
         adoption.keeps_apart = adoption.has_forked && (has_a_way || adoption.keeps_apart);
         adoption.lacks_majority = step == Step::MajorityLost;
         adoption.looks_newly_founded = round.looks_newly_founded();
-    }
-    if step == Step::MajorityLost {
-        attempt.reconsider(&round).await;
     }
     node.standing.lock().is_asking &= step != Step::MajorityLost;
     let step = match step {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
 use meterline_host::note_rare;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     Keeper,
@@ -45,7 +45,9 @@ impl<'a> Attempt<'a> {
         if self.node.anchoring.is_none() || self.node.raft.get().is_some() {
             return true;
         }
-        let Some(Permit { era, shown }) = self.judge(round).await else { return false };
+        let Some(Permit { era, shown }) = self.judge(round, Some(self.began)).await else {
+            return false;
+        };
         let mut standing = self.node.standing.lock();
         standing.hear_of_era(era);
         running(round).for_each(|voter| standing.hear(voter));
@@ -53,17 +55,29 @@ impl<'a> Attempt<'a> {
         true
     }
 
-    /// Disks that were refused make no majority, so their barrier never asks again. Yet the anchor that
-    /// they lack may be void, and a keeper that answers later shows that by its era.
+    /// Disks that were refused make no majority, so the barrier never asks again. Yet this disk may be as
+    /// old as theirs, and must then not count as intact. Or the anchor that they lack may be void, and a
+    /// keeper that answers later shows that by its era.
     pub async fn reconsider(&self, round: &Round<'_>) {
-        let is_old = self.node.standing.lock().is_old();
-        if is_old && let Some(Permit { era, .. }) = self.judge(round).await {
-            self.node.standing.lock().hear_of_era(era);
+        let is_old = || self.node.standing.lock().is_old();
+        if !is_old() && !round.answers.iter().any(|(_, it)| it.is_old) {
+            return;
+        }
+        loop {
+            // Without a majority, the peers have left no anchor since they were polled.
+            if let Some(Permit { era, .. }) = self.judge(round, None).await {
+                return self.node.standing.lock().hear_of_era(era);
+            }
+            if is_old() || Instant::now() >= self.readings.due {
+                return;
+            }
+            sleep(self.node.config.tuning.heartbeats(1)).await;
         }
     }
 
     /// Waits a moment for enough keepers to answer. If it permits nothing, the standing says why.
-    async fn judge(&self, round: &Round<'_>) -> Option<Permit> {
+    /// An objection that was first read after `objections_until` is not noted.
+    async fn judge(&self, round: &Round<'_>, objections_until: Option<Instant>) -> Option<Permit> {
         let (node, readings) = (self.node, self.readings);
         let (running_count, majority) = (running(round).count(), round.group.majority());
         let has_majority = running_count >= majority;
@@ -97,7 +111,8 @@ impl<'a> Attempt<'a> {
                 }
                 Decision::Refuse { era } => {
                     // The peers may have gone on since they were polled, and left a later anchor.
-                    let is_earlier = |keeper| latest[keeper].1 < self.began;
+                    let is_earlier =
+                        |keeper| objections_until.is_none_or(|at| latest[keeper].1 < at);
                     if words.iter().any(|it| *it.1 == Word::Objects { era } && is_earlier(it.0)) {
                         note_refusal(node, round, era);
                     }
