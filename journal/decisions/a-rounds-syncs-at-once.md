@@ -16,6 +16,8 @@
 
 A *tail* is those records and the head after them, with a checksum. Each guard has two slots of 8 KiB, since a round must not overwrite the tail of the one before, whose number is not on the disk yet.
 
+A second reader found that a tail knew its base only by counts and bytes, so a copy that had gone as far another way could be completed from it. A tail now has the checksum of the record that it follows, and such a copy is refused.
+
 A round goes the old way, in two steps, in these cases:
 
 - Its records do not fit, which is from about ten calls on.

@@ -444,8 +444,8 @@ fn open_checked(
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;
-    if let Some(base) = tail::complete(&mut db, owner, &mark.file)? {
-        mark::check(base.commits, Head::load(&db)?.commits)?;
+    if !tail::complete(&mut db, owner, &mark.file)? {
+        return Err(Fault::Damaged("it lacks a commit that was synced".into()));
     }
     let mut witness = Witness::default();
     if old_copy != OldCopy::Ignore {

@@ -14,7 +14,7 @@
 use std::{io, os::unix::fs::FileExt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 
 use super::db::{self, Head, Owner, Result, Singleton, Table};
 
@@ -23,11 +23,16 @@ const FIRST_SLOT: u64 = 4096;
 /// It holds about ten calls. A larger round shares its second sync among more.
 const SLOT_BYTES: usize = 8192;
 
+/// That of one record of the log, unless it has been compacted.
+pub type Checksum = Option<Vec<u8>>;
+
 /// Commits that followed each other, and only appended to the log.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Tail {
     store: u64,
     pub base: Place,
+    /// It tells the base from that of a copy which has gone as far another way.
+    follows: Checksum,
     /// One for each commit.
     records: Vec<Vec<u8>>,
     head: Head,
@@ -46,14 +51,26 @@ impl From<&Head> for Place {
     }
 }
 
+impl Place {
+    pub fn last_checksum(self, db: &Connection) -> Result<Checksum> {
+        let mut select = db.prepare_cached("SELECT substr(body, -4) FROM log WHERE id = ?")?;
+        Ok(select.query_row([self.log_end as i64 - 1], |row| row.get(0)).optional()?)
+    }
+}
+
 impl Tail {
     pub fn has_room_for(record: &[u8]) -> bool {
         record.len() < SLOT_BYTES
     }
 
     /// A commit that has changed nothing has no record.
-    pub fn new(owner: Owner, base: Place, record: Option<Vec<u8>>, head: Head) -> Self {
-        Self { store: owner.instance, base, records: Vec::from_iter(record), head }
+    pub fn new(
+        owner: Owner,
+        (base, follows): (Place, Checksum),
+        record: Option<Vec<u8>>,
+        head: Head,
+    ) -> Self {
+        Self { store: owner.instance, base, follows, records: Vec::from_iter(record), head }
     }
 
     /// It is `None` if another commit came between the two.
@@ -73,6 +90,13 @@ impl Tail {
         let length = file.read_at(&mut slot, offset(turn)).ok()?;
         let (checksum, body) = <(u32, Vec<u8>)>::deserialize(&mut &slot[..length]).ok()?;
         borsh::from_slice(&body).ok().filter(|_| checksum == crc32fast::hash(&body))
+    }
+
+    /// All up to its base had been synced, so no power cut can explain a store that lacks that.
+    fn is_base_missing(&self, db: &Connection) -> Result<bool> {
+        let checksums = self.base.last_checksum(db)?.zip(self.follows.clone());
+        Ok(Head::load(db)?.commits < self.base.commits
+            || checksums.is_some_and(|(found, synced)| found != synced))
     }
 
     /// How many of its records the store has, if that is at its base or within it.
@@ -113,16 +137,18 @@ pub fn write(file: &impl FileExt, turn: u64, sealed: &[u8]) -> io::Result<()> {
     file.write_all_at(sealed, offset(turn))
 }
 
-/// Adds to the store what it lacks of the file's tails. Returns the base of one that it is still short
-/// of. All up to a base had been synced, so no power cut can explain that.
-pub fn complete(db: &mut Connection, owner: Owner, file: &impl FileExt) -> Result<Option<Place>> {
+/// Adds to the store what it lacks of the file's tails. Returns false if it lacks more than those.
+pub fn complete(db: &mut Connection, owner: Owner, file: &impl FileExt) -> Result<bool> {
     let mut tails = Vec::from_iter((0..2).filter_map(|turn| Tail::read(file, turn)));
     tails.retain(|it| it.store == owner.instance);
     tails.sort_by_key(|it| it.base.commits);
-    let newest = tails.last().map(|it| it.base);
-    tails.into_iter().try_for_each(|it| it.apply(db))?;
-    let commits = Head::load(db)?.commits;
-    Ok(newest.filter(|it| commits < it.commits))
+    for tail in tails {
+        if tail.is_base_missing(db)? {
+            return Ok(false);
+        }
+        tail.apply(db)?;
+    }
+    Ok(true)
 }
 
 fn offset(turn: u64) -> u64 {

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::{
-    db::{Fault, Head, Owner, Result, Singleton},
+    db::{Fault, Owner, Result},
     tail,
 };
 
@@ -51,7 +51,8 @@ enum Doubt {
     Unknown,
     Migrating,
     Replaced,
-    Behind { unit: &'static str, witnessed: u64, found: u64 },
+    Behind { witnessed: u64, found: u64 },
+    Lacking,
 }
 
 impl Default for Witness {
@@ -86,9 +87,7 @@ impl Witness {
         let doubt = match witnessed {
             _ if in_use.read() > Some(restored) => Doubt::Replaced,
             None => Doubt::Unknown,
-            Some(witnessed) if found < witnessed => {
-                Doubt::Behind { unit: "records of its log", witnessed, found }
-            }
+            Some(witnessed) if found < witnessed => Doubt::Behind { witnessed, found },
             Some(witnessed) => {
                 log_end.fill(witnessed);
                 return Ok(Self { log_end, in_use, restored, ..Self::default() });
@@ -100,10 +99,10 @@ impl Witness {
     /// Gives the store the last round, if it lacks only that.
     pub fn complete(self, db: &mut Connection, owner: Owner) -> Result<Self> {
         let Some(file) = self.log_end.lasting() else { return Ok(self) };
-        let Some(base) = tail::complete(db, owner, file)? else { return Ok(self) };
-        let (witnessed, found) = (base.commits, Head::load(db)?.commits);
-        let doubt = Doubt::Behind { unit: "of its commits", witnessed, found };
-        Ok(Self { doubt: Some(doubt), ..Self::default() })
+        if tail::complete(db, owner, file)? {
+            return Ok(self);
+        }
+        Ok(Self { doubt: Some(Doubt::Lacking), ..Self::default() })
     }
 
     /// For a store whose move into PostgreSQL has begun.
@@ -134,9 +133,10 @@ impl Witness {
             Some(Doubt::Replaced) => {
                 old_copy("a later copy has taken payments on this machine since")
             }
-            Some(Doubt::Behind { unit, witnessed, found }) => {
-                old_copy(&format!("this machine has synced {witnessed} {unit}, and it has {found}"))
-            }
+            Some(Doubt::Lacking) => old_copy("it lacks a commit that this machine has synced"),
+            Some(Doubt::Behind { witnessed, found }) => old_copy(&format!(
+                "this machine has synced {witnessed} records of its log, and it has {found}"
+            )),
         })
     }
 

@@ -246,10 +246,12 @@ fn commit(
     // Deposits and new hubs have rows outside the log. Only the one seller may use the tails' slots.
     let is_only_logged =
         !has_deposits && head.takings.len() == hubs && shared.seller.get().is_some();
-    let mut copy = None;
-    if has_changes {
-        let record = borsh::to_vec(&Batch { runs: Run::pack(&receipts), ..batch })?;
-        copy = (is_only_logged && Tail::has_room_for(&record)).then(|| record.clone());
+    let encode = || borsh::to_vec(&Batch { runs: Run::pack(&receipts), ..batch });
+    let record = has_changes.then(encode).transpose()?;
+    let has_tail = is_only_logged && record.as_deref().is_none_or(Tail::has_room_for);
+    let follows = has_tail.then(|| base.last_checksum(&db)).transpose()?;
+    let copy = record.as_ref().filter(|_| has_tail).cloned();
+    if let Some(record) = record {
         append_bytes(&db, &mut head, record)?;
         db::finish(db, &mut head)?;
     }
@@ -259,7 +261,7 @@ fn commit(
         verdicts.send();
     }
     let (commits, log_end, needs_sync) = (head.commits, head.log_end, has_changes || is_sync_asked);
-    let tail = (copy.is_some() || !has_changes).then(|| Tail::new(shared.owner, base, copy, head));
+    let tail = follows.map(|it| Tail::new(shared.owner, (base, it), copy, head));
     Ok(Ok((Unsynced { commits, log_end, tail, needs_sync, is_urgent, replies }, has_changes)))
 }
 

@@ -87,6 +87,18 @@ async fn play_a_call() -> Vec<Round> {
     rounds
 }
 
+/// The copy has then gone as far as its store, by a record of the same length but of another day.
+fn replace_the_last_record(folder: &Path) {
+    fs::remove_file(folder.join("store-synced")).unwrap();
+    let db = rusqlite::Connection::open(folder.join("store")).unwrap();
+    let last = "SELECT id, body FROM log ORDER BY id DESC LIMIT 1";
+    let (id, mut body) = db.query_row(last, [], |row| <(i64, Vec<u8>)>::try_from(row)).unwrap();
+    body[0] ^= 1;
+    body.truncate(body.len() - 4);
+    body.extend(crc32fast::hash(&[&b"log"[..], &id.to_le_bytes(), &body].concat()).to_le_bytes());
+    db.execute("UPDATE log SET body = ? WHERE id = ?", (body, id)).unwrap();
+}
+
 #[tokio::test]
 async fn a_round_whose_syncs_were_at_once_outlasts_damage_and_an_old_copy_after_a_power_cut() {
     let rounds = play_a_call().await;
@@ -111,5 +123,13 @@ async fn a_round_whose_syncs_were_at_once_outlasts_damage_and_an_old_copy_after_
             memory::forget(copy.path()).unwrap();
             memory::forget_lasting(copy.path()).unwrap();
         }
+
+        let twin = lay_out(&round.before);
+        replace_the_last_record(twin.path());
+        fs::write(&round.witness.0, &round.witness.1).unwrap();
+        let refusal = open_newest(twin.path()).err().map(|it| it.to_string());
+        assert!(refusal.as_ref().is_some_and(|it| it.contains("an old copy")), "{refusal:?}");
+        memory::forget(twin.path()).unwrap();
+        memory::forget_lasting(twin.path()).unwrap();
     }
 }
