@@ -54,7 +54,7 @@ The check of the promises now lets a day pass at its end, by three inquiries of 
 
 ## Catching up
 
-[Credit in the attempt id](../decisions/credit-in-the-attempt-id.md) and [the tails](../decisions/a-rounds-syncs-at-once.md) had one reading, with no attempt on real processes. It found no fault in their code.
+[Credit in the attempt id](../decisions/credit-in-the-attempt-id.md) and [the tails](../decisions/a-rounds-syncs-at-once.md) had two readings. One found that a tail could complete a twin of its store, which is cured. It also noted that no test has a tail complete a charge whose answer is gone, which is still so.
 
 | Question | Verdict |
 |---|---|

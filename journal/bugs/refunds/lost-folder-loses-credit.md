@@ -21,7 +21,7 @@ Only a second copy of each sale ends the first, which is PostgreSQL with a synch
 
 **Two cases can be cured, and keep this entry open.** In both the payer loses its credit.
 
-- A frozen hub whose replicas still run answers the query `Pair`, and the store does not ask it. The design had taken it to refuse.
+- A frozen hub whose replicas still run has the figures. [A trial](../../trials/catching-up-at-a-frozen-hub.patch) asked it, as rule R4 suggests, and failed its test: the hub denies the query `Pair` once it is frozen, since it must sign no more receipts. So the cure needs a query that gives the attempt id with no receipt. The figure's own hash would vouch for that.
 - After a routine change of the hot key, the provider may still have the old one, and the store tries only the new. That hits payers that have sent no voucher since the change, until their idle credit has gone back. A gateway would need a list of earlier keys.
 
 Tests of the bounds: `no_loss_of_a_store_costs_its_payer_and_the_provider_loses_at_most_the_last_credit_and_the_copys`, `test_credit_outlasts_the_loss_of_a_folder_and_the_provider_loses_only_the_last_credit`, `test_a_lost_folder_and_a_frozen_hub_cost_a_payer_only_its_credit_and_the_provider_nothing` and `a_figure_that_was_made_without_the_hot_key_brings_nothing`.
