@@ -71,6 +71,8 @@ The first never rests on the API. A body that may hold a request gets `Connectio
 
 The probe shows only that one path's body is discarded. So a connection is also kept only after a 2xx: a refusal is the likeliest to skip its body, and it is free. **What is left:** at a server that passes the probe and leaves a body unread after a success, a payer can pay to make the next request fail, which is not charged.
 
+A second reader saw that reuse brought a race that POSTs had not had: Gunicorn closes an idle connection after 2 s, the pool kept it for 4, and a request that crosses the close may have run, so it cannot be repeated. Such a request now takes only a connection that answered within a second. A shorter limit for all would cost sparse model calls a TLS handshake each.
+
 A connection that is not kept used to hold its port for a minute. To reset all of them would fill a small server's log, so only those beyond 100 a second are reset. A reset drops what the API has not yet received of a request that it has answered.
 
 `test_smuggling.py` has a server that reads no body, and one that passes the probe and then reads none. Real servers other than hyper's, Node's and Python's were not tried.

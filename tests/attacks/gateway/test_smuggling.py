@@ -1,6 +1,7 @@
 """Requests that are hidden in the body of another, for an API that does not read that body."""
 
 import queue
+import time
 from http.server import BaseHTTPRequestHandler
 
 import pytest
@@ -72,17 +73,24 @@ def forgetful():
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
+        answered = None
+
         def do_GET(self):
+            if self.answered and time.monotonic() - self.answered > server.keep_alive_s:
+                # As if its close and this request had crossed.
+                self.close_connection = True
+                return
             if any(it in self.requestline for it in server.reads):
                 self.rfile.read(int(self.headers.get("content-length", 0)))
             server.requests.append((self.command, self.path, self.client_address))
             self.send_response(400 if "refuse" in self.path else 200)
             self.send_header("content-length", "0")
             self.end_headers()
+            self.answered = time.monotonic()
 
         do_POST = do_OPTIONS = do_GET
 
-    server = serve(Handler, requests=[], reads=[])
+    server = serve(Handler, requests=[], reads=[], keep_alive_s=PATIENCE_S)
     yield server
     server.shutdown()
 
@@ -136,3 +144,12 @@ def test_connections_are_shared_by_default_and_nothing_is_smuggled_where_the_api
         assert poster.post("/work?unread", body) == 200
         poster.post()
     assert not [it for it in forgetful.requests if "smuggled" in it[1] or it[0] == "GET"]
+
+
+def test_a_body_is_not_sent_into_a_connection_that_its_server_may_be_closing(start_gateway, forgetful, account):
+    forgetful.reads += ["/"]
+    poster = Poster(start_gateway, forgetful, account)
+    until(poster.shares_a_connection, "a connection that is used again")
+    forgetful.keep_alive_s = 2
+    time.sleep(2.1)
+    assert poster.post() == 200

@@ -43,6 +43,9 @@ use crate::http::{self, Body, NextFrame};
 
 /// Below the 5 s after which Node and uvicorn close an idle connection, so we never race them.
 const IDLE: Duration = Duration::from_secs(4);
+/// Gunicorn closes after 2 s, and a request that crosses that close may have run, so it cannot be
+/// sent again. One that is passed on with a body therefore takes only a line that has just answered.
+const FRESH: Duration = Duration::from_secs(1);
 const MOST_IDLE: usize = 1024;
 
 /// Oldest first, and since when.
@@ -63,6 +66,8 @@ struct Line {
     mute: Mute,
     /// Whether it has carried an earlier request.
     is_used: bool,
+    /// When its last answer began. The server has counted it idle from no earlier.
+    answered: Instant,
     _descriptor: OwnedSemaphorePermit,
 }
 
@@ -130,14 +135,16 @@ impl Lines {
             request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         loop {
-            let mut line = match self.reuse() {
-                Some(line) => line,
-                None => Box::pin(self.connect()).await?,
-            };
+            let mut line =
+                match self.reuse(if reuse == Reuse::Allowed { Duration::MAX } else { FRESH }) {
+                    Some(line) => line,
+                    None => Box::pin(self.connect()).await?,
+                };
             request.extensions().get().inspect(|it: &&Departure| it.note());
             let mut head = pin!(line.sender.try_send_request(request));
             match poll_fn(|context| line.drive(context, |it| head.as_mut().poll(it))).await {
                 Ok(response) => {
+                    line.answered = Instant::now();
                     let may_return = reuse == Reuse::Allowed
                         || (reuse == Reuse::AfterSuccess && response.status().is_success());
                     let loan = Loan(Some(line), may_return.then(|| self.idle.own().clone()));
@@ -162,13 +169,17 @@ impl Lines {
         }
     }
 
-    fn reuse(&self) -> Option<Line> {
+    fn reuse(&self, oldest_answer: Duration) -> Option<Line> {
         // Another loop hears of its lines' events, so they serve only if no new one can be had.
-        let pop = |idle: &Idle| idle.lock().pop_back();
+        let pop = |idle: &Idle| {
+            // One that is too old is left for other requests, unless we need its descriptor.
+            idle.lock().pop_back_if(|it| it.0.answered.elapsed() < oldest_answer || self.is_full())
+        };
         let from_others = || self.idle.all().take_while(|_| self.is_full()).find_map(pop);
         loop {
             let (mut line, since) = pop(self.idle.own()).or_else(from_others)?;
-            if since.elapsed() < IDLE && line.is_ready() {
+            if since.elapsed() < IDLE && line.answered.elapsed() < oldest_answer && line.is_ready()
+            {
                 return Some(line);
             }
         }
@@ -189,7 +200,14 @@ impl Lines {
         };
         let (sender, connection) =
             Builder::new().max_buf_size(http::BUFFER).handshake(stream).await?;
-        Ok(Line { sender, connection: Some(connection.into()), mute, is_used: false, _descriptor })
+        Ok(Line {
+            sender,
+            connection: Some(connection.into()),
+            mute,
+            is_used: false,
+            answered: Instant::now(),
+            _descriptor,
+        })
     }
 }
 
