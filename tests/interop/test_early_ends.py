@@ -18,6 +18,11 @@ def check_raises(way, result, code):
     # The Vercel AI SDK keeps only the message of an error in Anthropic's format.
     reason = MESSAGES[code] if way.startswith("vercel messages") else code
     assert reason in f"{result.error} {result.reported}", (way, result)
+    if way.startswith("vercel") and way.endswith("stream") and code == "over_ceiling" and not result.error:
+        # An earlier call's pledge, or a late first event, can pass the ceiling before any event has come. The
+        # SDK then has a refused request with a status, and only tells `onError`, as docs/agents.md says.
+        assert result.status and result.text == "", (way, result)
+        return
     assert result.error, f"{way} took {result.text!r} for a whole answer"
 
 
@@ -59,6 +64,14 @@ def test_a_stream_from_llama_cpp_that_runs_out_of_money_raises(providers, stream
             [result] = streamer.call(provider.call(way, tag + "x" * 2000))
             assert streamer.payments[0]["status"] == "paid"
         check_raises(way, result, "over_ceiling")
+
+
+def test_a_call_that_the_wallet_refuses_is_reported_in_every_way(providers, streamer, account):
+    streamer.begin(account, per_call=100)
+    for way in ways(streamer.name, ["stream", "helper"]):
+        [result] = streamer.call(providers["stand-in"].call(way, "batch=8"))
+        check_raises(way, result, "over_ceiling")
+        assert result.text == ""
 
 
 def test_a_reader_is_told_of_a_stop_though_its_stream_stays_open(world, streamer, account):

@@ -64,7 +64,7 @@ function describe(error) {
 async function call(options) {
   const result = { text: "" };
   // Only the Vercel AI SDK has such a callback.
-  const onError = ({ error }) => (result.reported = describe(error));
+  const onError = ({ error }) => Object.assign(result, { reported: describe(error), status: error.statusCode });
   try {
     for await (const piece of ask(paying, { ...options, onError })) result.text += piece;
   } catch (error) {
