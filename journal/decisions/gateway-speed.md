@@ -108,3 +108,9 @@ What is left of a token: sockets 27%, parsing its event 18%, payments and calls 
 Each loop is a runtime with one worker. A runtime with none would make a system call for each task that the store's thread wakes. Signatures, turns, the beat and idle connections are kept for each loop, and a new connection goes to the loop with the fewest. The store, the hubs' links and the counts of places are still shared.
 
 The costs: no loop takes over another's work, and each has two threads and four descriptors. With 32 loops two tests of memory peaked at 982 and 510 MB, where the old release had 936 and 425. **More than two cores were not measured,** nor PostgreSQL, the facilitator, large bodies or a million payers.
+
+## Three tests that failed on the way
+
+- **`test_answers_whose_payments_meet_the_cap_together_are_free`** saw 15,544 charged, and its store had the expected 20,004. It took two figures from two pages of metrics. It now reads one.
+- **`test_a_stream_that_its_hubs_outage_stops...`** had its paused hub go on. The shell that had started the suite ended at that second, and the kernel continues the stopped members of an orphaned group.
+- **`test_an_early_end_raises`** once had the Vercel AI SDK end quietly. We first blamed a late first event, but the error was the wallet's refusal of the request, probably for an earlier call's pledge. The guide says that this SDK tells only `onError` of a refusal. The test now accepts that, only at the ceiling, with a status and no text. A new test has a refusal in every way.
