@@ -186,3 +186,7 @@ The Rust tests, the scenarios and the interoperation tests now run without huge 
 **Every call of Cargo built the benchmark and the program again,** for 1,450 s of CPU with their tests. The two crates share a build script, which asked to be run again whenever `build.rs` changed, and the benchmark's folder has no such file. Cargo counts a missing file as changed.
 
 **A disk that stayed dead after its power cut.** The next whole run failed one scenario with an I/O error on a file system that it had just mounted again. The kernel's log showed the shut-down file system living on for 60 s. All workers shared one namespace of mounts, and a scenario that gives a process its own name server copies that namespace, with every other worker's disks in it. `mount` then found the old loop device, and its dead file system. Each worker now has a namespace of its own.
+
+That run, of 713bd972, took 2,004 s with the libraries built: 646 to compute, 447 for the deadlines and 910 for the suites, with about one core stolen. Its only other failure was [a real fault of a group's start](anchors-of-groups.md). Both seeds that had failed on the stalling host passed, and are now kept. The five kept seeds and their two extra turns are most of what lies between this and 23 minutes, with a scenario that waits ten minutes by design.
+
+**A test that fails on crowded cores.** `test_a_silent_name_server_does_not_throttle_calls_to_the_api` passed in that run. Beside builds, at a load of 100 to 135, it failed in four of five tries. The three whose output we kept had no failed call, and 2 to 9 of 6,900 that took 10.05 to 13.7 s. At a load of 50 to 65 it passed six of six. Its stand-in API has Python's backlog of 5, and the kernel counted over 1,300 overflows in its network, so the waits are probably repeated SYNs. That is not shown: three of those six had a longer backlog, but the load had gone by then. The test is unchanged.
