@@ -82,6 +82,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [One rule for pacing, and `market.toml` on one machine](decisions/pacing.md)
 - [Relays](decisions/relays.md)
 - [One loop for each thread of a relay](decisions/relay-loop.md)
+- [What a small provider's exchange costs](decisions/cost-of-an-exchange.md)
 - [Datagrams between providers and relays](decisions/datagrams.md)
 - [Relays prefer their own zone](decisions/near-replicas.md)
 - [One listener that charges every cost to a caller](decisions/listener.md)
