@@ -30,6 +30,8 @@ pub(super) struct Figures<'a> {
     pub median_p99_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub seals: &'a [SealReport],
+    pub hubs: usize,
+    pub epoch_s: f64,
     /// Whether the run waited for its last roots.
     pub is_settled: bool,
     pub duration_s: f64,
@@ -44,12 +46,20 @@ impl Figures<'_> {
             None if self.is_settled => seal.sealed_s < self.duration_s,
             None => seal.sealed_s + ROOT_S < self.duration_s,
         };
+        // The next seal waits for the last root, which may be from before the run.
+        let has_stopped_sealing = |hub: usize| {
+            let seals = self.seals.iter().filter(|seal| usize::from(seal.hub.0) == hub);
+            let last_s = seals.map(|seal| seal.sealed_s).fold(0.0, f64::max);
+            last_s + self.epoch_s + ROOT_S < self.duration_s
+        };
+        let has_late_root =
+            self.seals.iter().any(is_late) || (0..self.hubs).any(has_stopped_sealing);
         let all = [
             (Shortfall::Violations, self.has_violations),
             (Shortfall::Unserved, self.unserved > 0),
             (Shortfall::MedianP99, exceeds(self.median_p99_ms, MEDIAN_P99_MS)),
             (Shortfall::P99, exceeds(self.p99_ms, P99_MS)),
-            (Shortfall::LateRoot, self.seals.iter().any(is_late)),
+            (Shortfall::LateRoot, has_late_root),
             (Shortfall::TooShort, self.duration_s < DURATION_S),
         ];
         all.into_iter().filter_map(|(shortfall, applies)| applies.then_some(shortfall)).collect()
@@ -63,7 +73,7 @@ impl Display for Shortfall {
             Self::Unserved => write!(f, "vouchers were unserved"),
             Self::MedianP99 => write!(f, "the median second's p99 is over {MEDIAN_P99_MS} ms"),
             Self::P99 => write!(f, "p99 is over {P99_MS} ms"),
-            Self::LateRoot => write!(f, "a root took over {ROOT_S} s"),
+            Self::LateRoot => write!(f, "a root was over {ROOT_S} s late"),
             Self::TooShort => write!(f, "the run is under {DURATION_S} s"),
         }
     }
@@ -90,6 +100,8 @@ mod tests {
             median_p99_ms: Some(25.0),
             p99_ms: Some(50.0),
             seals: &timely,
+            hubs: 1,
+            epoch_s: 45.0,
             is_settled: true,
             duration_s: 60.0,
         };
@@ -105,6 +117,9 @@ mod tests {
             (Figures { seals: &after, ..edge }, None),
             (Figures { seals: &lost, is_settled: false, ..edge }, Some(LateRoot)),
             (Figures { seals: &recent, is_settled: false, ..edge }, None),
+            (Figures { seals: &[], ..edge }, Some(LateRoot)),
+            (Figures { hubs: 2, ..edge }, Some(LateRoot)),
+            (Figures { epoch_s: 44.0, ..edge }, Some(LateRoot)),
             (Figures { duration_s: 59.0, ..edge }, Some(TooShort)),
         ];
         for (case, (figures, expected)) in cases.iter().enumerate() {

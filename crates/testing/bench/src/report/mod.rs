@@ -299,16 +299,18 @@ impl Report {
             blocks,
             seconds,
         }
-        .judged()
+        .judged(workload)
     }
 
-    fn judged(self) -> Self {
+    fn judged(self, workload: &Workload) -> Self {
         let figures = Figures {
             has_violations: !self.violations.is_empty(),
             unserved: self.unserved,
             median_p99_ms: self.median_p99_ms,
             p99_ms: self.wait_ms.p99,
             seals: &self.seals,
+            hubs: workload.hubs.into(),
+            epoch_s: workload.epoch_s,
             is_settled: self.final_claims_s.is_some(),
             duration_s: self.duration_s,
         };
