@@ -65,3 +65,27 @@ In milliseconds, for `8765dfb2`, as the mean of its three runs. The way to the A
 | One caller's wait with syncs of 1 ms | 3.3 ms | Three syncs must follow each other: the attempt, the hub, and the receipt with the charge. The wallet's and nginx's 0.3 ms is added. The disk's own time is left out | 6.6 times |
 
 The calls were driven by a form of the benchmark that named each call in a header, and the streams by the present one.
+
+## After, on a quiet machine
+
+`43c58834` took three turns with `8765dfb2` on a 32-core EPYC without AVX-512, which ran nothing else. Both got the same wallets and API, by `--program`, with `baseline=false`. The loads `full` and `streams` lasted 6 s. Every run checked every call, and none had a violation.
+
+| Load | Figure | `8765dfb2` | `43c58834` | Ratio of medians | Floor |
+|---|---|---|---|---|---|
+| 256 callers, one core | Gateway's µs a call | 396, 401, 441 | 241, 197, 240 | 1.7 times the calls | 2.5: missed |
+| | Wait, typical and p99, ms | 102/164, 104/154, 114/200 | 61/111, 50/98, 57/125 | | |
+| About 500 streams, one core | µs a token | 19.8, 19.2, 19.9 | 17.5, 16.3, 17.8 | 1.1 times the tokens | 2: not shown |
+| | p99 of any token, ms | 109, 329, 237 | 42, 42, 49 | | 60 |
+| One caller, syncs 1 ms slower, 200 payers | Typical wait, ms | 13.8, 14.2, 14.3 | 10.4, 9.3, 9.3 | 0.66 | 0.6: missed |
+| | Bytes written a call | 79,000 | 104,000 | | |
+| 256 callers, PostgreSQL on one core | Calls a second | 2,474, 2,840, 2,604 | 2,355, 2,397, 2,587 | **0.92** | |
+| | The database's µs a call | 185, 158, 170 | 233, 229, 206 | **1.34** | 0.5: missed |
+| | Its bytes written a call | 17,000 | 23,700 | | |
+| | Gateway's µs a call | 261, 226, 255 | 217, 207, 200 | 0.81 | |
+| 1,024 callers, 16 cores, 8,000 payers | Calls a second | 13,493, 13,670, 13,302 | 28,492, 27,760, 29,154 | 2.1 | 60,000: missed |
+| | p99, ms | 203, 198, 152 | 61, 64, 61 | | 30 |
+| | Gateway's µs a call; its busy cores | 921, 932, 869; 12 | 319, 317, 303; 9 | | |
+
+- **PostgreSQL's cost rose by a third, and the cause is not known.** The baseline above shows no such rise at `3a61fbbf`, so it came later. The database writes 40% more for a call, which would fit smaller commits under the gateway's new pacing, or catching up's wider rows. Neither was tested.
+- **The streams' ratio compares unlike things.** The old gateway was saturated and over the 60 ms, which makes its tokens cheaper. The highest rate within 60 ms was not searched for either.
+- **On 16 cores the gateway waits.** Seven cores are idle with 1,024 callers in a closed loop. Whether the store's one log or the load is the limit was not measured.
