@@ -190,3 +190,5 @@ The Rust tests, the scenarios and the interoperation tests now run without huge 
 That run, of 713bd972, took 2,004 s with the libraries built: 646 to compute, 447 for the deadlines and 910 for the suites, with about one core stolen. Its only other failure was [a real fault of a group's start](anchors-of-groups.md). Both seeds that had failed on the stalling host passed, and are now kept. The five kept seeds and their two extra turns are most of what lies between this and 23 minutes, with a scenario that waits ten minutes by design.
 
 **A test that fails on crowded cores.** `test_a_silent_name_server_does_not_throttle_calls_to_the_api` passed in that run. Beside builds, at a load of 100 to 135, it failed in four of five tries. The three whose output we kept had no failed call, and 2 to 9 of 6,900 that took 10.05 to 13.7 s. At a load of 50 to 65 it passed six of six. Its stand-in API has Python's backlog of 5, and the kernel counted over 1,300 overflows in its network, so the waits are probably repeated SYNs. That is not shown: three of those six had a longer backlog, but the load had gone by then. The test is unchanged.
+
+**The next whole run, of 43c58834, passed** all 38 steps in 1,919 s: 555 to compute, 456 for the deadlines and 908 for the suites. The libraries were built, and the host was calm. After one more commit, which makes the benchmark and the program build again, `./check quick` took 167 s.
